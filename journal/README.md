@@ -128,6 +128,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A second reading of segments](segments-second-reading.md)
 - [A disk that hangs](hung-disks.md)
 - [Erasing text from a disk](erasing-from-disk.md)
+- [Which confirmations expire](expiring-confirmations.md)
 - [What a long history slows](long-history.md)
 - [An upgrade that was held back, and what a dropped try costs](dropped-tries.md)
 - [Slow nodes, resets and lost tries: what the rank did not pay for](every-try-counts.md)

@@ -84,7 +84,7 @@ after a start.
 
 ## Not built
 
-**Confirmations still never expire**, though [an erasure no longer rewrites them all](erasing-from-disk.md#shelves). They are a map whose summary must rise with
+**Confirmations did not expire** ([they now do](expiring-confirmations.md)), though [an erasure no longer rewrites them all](erasing-from-disk.md#shelves). They are a map whose summary must rise with
 every change, so dropping an entry needs a *floor* in the map: a time before which unsampled confirmations and their erasures are dropped, and are
 ignored in a merge. The floor must rank above the sum of versions in the summary, readers of the log must allow for keys that are gone, and no floor
 may be set beside a hub of 0.6.0. Even then, 90 days would not fit the limit of 500,000 if more than 5,500 were confirmed a day. So unsampled

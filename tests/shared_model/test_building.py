@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
-from concordance.shared_model import freezing, synonyms
+from concordance.shared_model import freezing, synonyms, vocabulary
 from concordance.shared_model.building import Lesson, Trial, build
 from concordance.shared_model.evidence import Names, asked_in
 from concordance.shared_model.features import IS_WORD, Features, as_reading, falling, features_in
@@ -111,6 +111,17 @@ def test_made_up_phrases_fill_no_model_past_its_limit_and_crowd_out_no_true_one(
     monkeypatch.setattr(freezing, "_MOST_POSTINGS", limit)
     assert postings(cut := built(given)) <= limit < postings(whole) / 2
     assert (sets_of(cut) == sets_of(whole)).all()
+
+
+def test_liars_cannot_set_the_rows_that_a_builds_time_and_memory_go_with(monkeypatch):
+    liars = [made_up(np.arange(48_000).reshape(-1, 6) + 50_000 * e) for e in range(BUDGET)]
+    given, rows = [*liars, *tables()[BUDGET:]], Pool(tables(), BUDGET).shape[0]
+    assert Pool(given, BUDGET).shape[0] > 20 * rows
+    whole = built(given)
+    monkeypatch.setattr(vocabulary, "_FREE_RATES", 0)
+    assert Pool(tables(), BUDGET).shape[0] == rows
+    assert Pool(given, BUDGET).shape[0] <= 2 * rows
+    assert size_of(built(given)) < 1.05 * size_of(whole)
 
 
 def test_a_model_knows_no_word_that_only_its_teaching_cases_have():

@@ -6,8 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from concordance.client.errors import Refusal
+from concordance.hub.guide.pulling import Puller
 from concordance.hub.guide.shown import ShownCases
-from concordance.node.giving import Giver
+from concordance.node.giving import NO_TABLE, Giver
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.messages import TABLE_PIECE_BYTES, TablePiece
 from tests.clusters import eventually
@@ -66,3 +68,33 @@ def test_liars_tables_that_never_end_or_are_junk_are_left_out_and_a_leavers_is_n
         network.command("member", "remove", leaver)
         notes = " ".join(client.calibrate(CalibrationRequest(budget=1)).notes)
         assert "4 of 6 hospitals" in notes and f"still has those of {leaver}" in notes
+
+
+def test_a_first_guide_with_no_counts_spends_no_secret_and_waits_little_for_a_liar(
+    network, monkeypatch
+):
+    givers, liar = Puller.givers, network.nodes[0]
+
+    async def nothing(self, *_):
+        return NO_TABLE
+
+    async def never(self, *_):
+        await asyncio.Event().wait()
+
+    def only_the_liar(self, panel):
+        return {liar: givers(self, panel)[liar]}
+
+    with network.client() as client:
+        for patches in (
+            [(Puller, "givers", lambda *_: {})],
+            [(Giver, "_piece", nothing)],
+            [(Giver, "_piece", never), (Puller, "givers", only_the_liar)],
+        ):
+            with monkeypatch.context() as patched, pytest.raises(Refusal, match="No node was"):
+                for each in patches:
+                    patched.setattr(*each)
+                began_s = time.monotonic()
+                client.calibrate(first(network, guide=True))
+            assert time.monotonic() - began_s < 150
+        found = client.calibrate(first(network, guide=True)).guide
+        assert found.is_used and found.secret_cases == 667 * 5 // 7

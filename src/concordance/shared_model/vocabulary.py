@@ -20,6 +20,8 @@ from concordance.shared_model.synonyms import Alike, meanings_of
 from concordance.shared_model.table import Table
 
 MOST_RATES = 40_000_000  # features times conditions, which bounds the memory of a build
+_FREE_RATES = 8_000_000  # which a build has whatever the tables are
+_TIMES_HONEST = 2
 _MOST_WORDINGS = 300_000
 _FIRST_PLACES = 100
 
@@ -74,10 +76,8 @@ def vocabulary_of(
     rows = [
         rows_in(keys, each.keys)[table.rows] for each, table in zip(stated, tables, strict=True)
     ]
-    has_cells = np.zeros(len(keys) + 1, np.bool_)
-    for each in rows:
-        has_cells[each] = True
-    counted = _best(priorities * has_cells[:-1], 3 * MOST_RATES // size)
+    held = [np.unique(each[each >= 0]) for each in rows]
+    counted = _best(priorities * _holders(held, len(keys)).clip(max=1), _room(held, budget, size, 3))
     places = np.full(len(keys) + 1, len(counted))
     places[counted] = np.arange(len(counted))
     sums = np.zeros((len(counted) + 1, size), np.float32)
@@ -87,10 +87,26 @@ def vocabulary_of(
     meant = meanings_of(wordings, counted, sums[:-1], alike)
     _, heads, meanings = np.unique(meant, return_index=True, return_inverse=True)
     worth = np.bincount(meanings[counted], priorities[counted], len(heads))
-    kept = _best(worth, MOST_RATES // size)
+    kept = _best(worth, _room([np.unique(meanings[each]) for each in held], budget, size, 1))
     numbers = np.full(len(heads), -1)
     numbers[kept] = np.arange(len(kept))
     return Vocabulary(fillers, wordings, keys, numbers[meanings], heads[kept])
+
+
+def _holders(held: Sequence[Integers], count: int = 0) -> Integers:
+    return np.bincount(np.concatenate(held), minlength=count)
+
+
+def _room(held: Sequence[Integers], budget: int, conditions: int, times: int) -> int:
+    """How many rows to keep, given those in which each table has cells.
+
+    A build's time and memory go with its rows, so liars must not set their number. A row's holders
+    share the credit for it, and all but the `budget` largest credits are at most the honest rows.
+    """
+    shares = 1 / _holders(held).clip(1)
+    honest = sum(sorted((shares[each].sum() for each in held), reverse=True)[budget:])
+    rates = max(_TIMES_HONEST * honest * conditions, times * _FREE_RATES)
+    return int(min(rates, times * MOST_RATES) // conditions)
 
 
 def _agreed_fillers(tables: Sequence[Table], budget: int) -> tuple[int, ...]:

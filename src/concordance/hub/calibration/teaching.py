@@ -23,6 +23,10 @@ log = logging.getLogger(__name__)
 
 _NO_COUNTS = "no hospital gives counts, or their tables hold nothing"
 _NOTHING_SHOWN = "no node was shown a case"
+_UNSPENT = (
+    "No node was shown a case. Mend that and try again, or leave out --guide, after which these "
+    "cases can prove no guide"
+)
 _MAY_BE_KNOWN = (
     "nodes have seen other cases or questions, so hubs can't tell whether they know these patients "
     "in other words. If no question, calibration, trial or evaluation had any of them, say so with "
@@ -32,7 +36,7 @@ _MAY_BE_KNOWN = (
 
 
 class Teaching:
-    """For one calibration. If that asks for a new guide, it refuses to go on without one."""
+    """For one calibration. If that asks for a new or a first guide, it refuses to go on without one."""
 
     def __init__(self, tables: Tables, shown: ShownCases, puller: Puller, plan: Plan) -> None:
         self._tables, self._shown, self._puller, self._plan = tables, shown, puller, plan
@@ -59,6 +63,8 @@ class Teaching:
                 shown.hold(step)
         if isinstance(step, str) and plan.request.new_guide:
             raise HubRefusal("invalid_request", f"no guide can be taught: {step}")
+        if isinstance(step, str) and plan.request.guide and is_first:
+            raise HubRefusal("invalid_request", f"no guide can be taught: {step}. {_UNSPENT}")
         time_ms = step.frozen_ms if is_first and isinstance(step, Guide) else self._frozen_ms
         await shown.note((each.question for each in plan.questions.everything), time_ms)
         if is_at_stake:

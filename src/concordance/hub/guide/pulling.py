@@ -2,6 +2,9 @@
 
 A table that doesn't come is left out. Liars thus have a say in which tables count, but they may
 already send what they like, so no promise rests on any of this.
+
+Liars can't draw out the wait. By the time that the honest nodes have finished, at most a budget are
+late, and those then get as long again and a little more.
 """
 
 import asyncio
@@ -16,8 +19,9 @@ from concordance.wire.messages import TABLE_PIECE_BYTES, Preparation, TablePiece
 
 log = logging.getLogger(__name__)
 
-_LONGEST_S = 600.0  # since a liar may never be ready
-_LAST_S = 15.0  # beyond as long again as all but a budget of them took
+_LONGEST_S = 600.0
+_LAST_S = 15.0
+_LAST_WITH_NO_PACE_S = 120.0  # if all that came may be liars'. Two million notes have taken 84 s.
 _CHECK_S = 0.25
 _BYTES_PER_S = 50 << 20  # from all the nodes, since questions come first
 
@@ -53,8 +57,10 @@ class Puller:
             try:
                 end_s, waiting = started_s + _LONGEST_S, set(pulls.values())
                 while waiting and (now_s := time.monotonic()) < end_s:
-                    if len(waiting) <= panel.budget < len(pulls) - len(waiting):
-                        end_s = min(end_s, 2 * now_s - started_s + _LAST_S)
+                    if len(waiting) <= panel.budget:
+                        has_pace = len(pulls) - len(waiting) > panel.budget
+                        last_s = _LAST_S if has_pace else _LAST_WITH_NO_PACE_S
+                        end_s = min(end_s, 2 * now_s - started_s + last_s)
                     await asyncio.wait(waiting, timeout=_CHECK_S)
                     check_caller()
                     present = self.givers(panel)
