@@ -421,7 +421,9 @@ def test_maps_expire_alike_in_any_order_and_leave_no_empty_shelves(tmp_path, mon
                 held.write(*held.unwritten())
         held.write(*held.unwritten())
         assert StandingOrders(folder).entries == held.entries
-        assert held.of("confirmed").keys() == {*map(str, [*range(0, 190, 10), *range(190, 200), 91])}
+        assert held.of("confirmed").keys() == {
+            *map(str, [*range(0, 190, 10), *range(190, 200), 91])
+        }
         summaries.add((held.summary, tuple(sorted(held.parts.keys_unlike({})))))
         with closing(sqlite3.connect(folder / FILE)) as database:
             assert len(shelves._numbers(database)) <= 3

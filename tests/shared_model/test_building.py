@@ -13,7 +13,13 @@ from concordance.shared_model.features import IS_WORD, Features, as_reading, fal
 from concordance.shared_model.freezing import frozen
 from concordance.shared_model.model import PER_BIT, POSTING, Frozen, Model
 from concordance.shared_model.pool import Pool
-from concordance.shared_model.table import MOST_PATIENTS, BadTable, Table, decode_table
+from concordance.shared_model.table import (
+    MOST_PATIENTS,
+    BadTable,
+    Table,
+    decode_table,
+    in_proportion,
+)
 from concordance.shared_model.teaching import START, handicaps_for, log_chances
 from tests.shared_model.consortium import (
     BUDGET,
@@ -122,6 +128,13 @@ def test_liars_cannot_set_the_rows_that_a_builds_time_and_memory_go_with(monkeyp
     assert Pool(tables(), BUDGET).shape[0] == rows
     assert Pool(given, BUDGET).shape[0] <= 2 * rows
     assert size_of(built(given)) < 1.05 * size_of(whole)
+
+
+def test_a_table_that_is_out_of_all_proportion_is_cut_and_no_other_is():
+    given = dict(enumerate([made_up(np.arange(600_000).reshape(-1, 6)), *tables()]))
+    huge, *rest = in_proportion(given, BUDGET).values()
+    assert len(huge.users) == len(huge.having) == 30_000 and decode_table(huge.encode(), SIZE)
+    assert [each.encode() for each in rest] == [each.encode() for each in tables()]
 
 
 def test_a_model_knows_no_word_that_only_its_teaching_cases_have():

@@ -24,7 +24,7 @@ from concordance.shared_model.model import PER_NAT
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.rates import rates_of
 from concordance.shared_model.synonyms import LOOSE, STRICT, Alike
-from concordance.shared_model.table import BadTable, Table, decode_table
+from concordance.shared_model.table import BadTable, Table, decode_table, in_proportion
 from concordance.shared_model.teaching import START, Weights, handicaps_for, log_chances, taught
 from concordance.wire.catalogue import Catalogue
 
@@ -59,6 +59,7 @@ def build(
         with suppress(BadTable):
             given |= {} if encoded is None else {seat: decode_table(encoded, len(catalogue))}
     malformed = [seat for seat, each in enumerate(tables) if each is not None and seat not in given]
+    given = in_proportion(given, budget)
     seats = np.array([seat for seat, table in given.items() if len(table.having)], np.int64)
     if not len(seats):
         return None

@@ -1,5 +1,6 @@
 """A hospital's table: its counts of patients by condition and feature. Liars send these too."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -22,6 +23,7 @@ FORMAT = "phrases-1"  # change it with anything that features.py gives
 MOST_FILLERS, MOST_FEATURES, MOST_CELLS = 2_000, 200_000, 2_000_000
 MOST_BYTES = 32 << 20
 MOST_PATIENTS = 10**9
+_TIMES_HONEST, _FREE_FEATURES, _FREE_CELLS = 4, 30_000, 150_000
 
 
 class BadTable(ConcordanceError):
@@ -81,6 +83,36 @@ def decode_table(encoded: bytes, conditions: int) -> Table:
     _check_features(table.features)
     _check_counts(table, conditions)
     return table
+
+
+def in_proportion(tables: Mapping[int, Table], budget: int) -> dict[int, Table]:
+    """Cuts any that is far larger than all but `budget` of them, so liars can't slow a build."""
+
+    def most(counts: list[int], free: int) -> int:
+        return max(_TIMES_HONEST * max(sorted(counts)[: -budget or None], default=0), free)
+
+    features = most([len(each.users) for each in tables.values()], _FREE_FEATURES)
+    cells = most([len(each.having) for each in tables.values()], _FREE_CELLS)
+    return {seat: cut_to(each, features, cells) for seat, each in tables.items()}
+
+
+def cut_to(table: Table, features: int, cells: int) -> Table:
+    """With at most so many of its commonest features, and of their largest cells."""
+    shown = largest(table.users, features)
+    kept = np.flatnonzero(np.isin(table.rows, shown))
+    kept = kept[largest(table.having[kept], cells)]
+    return table._replace(
+        features=table.features.some(shown),
+        users=table.users[shown],
+        conditions=table.conditions[kept],
+        rows=shown.searchsorted(table.rows[kept]),
+        having=table.having[kept],
+    )
+
+
+def largest(values: np.ndarray, count: int) -> Integers:
+    """The places of so many of the largest, rising."""
+    return np.sort(np.argsort(-values, kind="stable")[:count])
 
 
 def _check_shapes(table: Table, conditions: int) -> None:

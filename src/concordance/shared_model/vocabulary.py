@@ -77,7 +77,9 @@ def vocabulary_of(
         rows_in(keys, each.keys)[table.rows] for each, table in zip(stated, tables, strict=True)
     ]
     held = [np.unique(each[each >= 0]) for each in rows]
-    counted = _best(priorities * _holders(held, len(keys)).clip(max=1), _room(held, budget, size, 3))
+    counted = _best(
+        priorities * _holders(held, len(keys)).clip(max=1), _room(held, budget, size, 3)
+    )
     places = np.full(len(keys) + 1, len(counted))
     places[counted] = np.arange(len(counted))
     sums = np.zeros((len(counted) + 1, size), np.float32)

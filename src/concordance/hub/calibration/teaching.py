@@ -36,7 +36,7 @@ _MAY_BE_KNOWN = (
 
 
 class Teaching:
-    """For one calibration. If that asks for a new or a first guide, it refuses to go on without one."""
+    """For one calibration. If that asks for a new or first guide, it refuses to do without."""
 
     def __init__(self, tables: Tables, shown: ShownCases, puller: Puller, plan: Plan) -> None:
         self._tables, self._shown, self._puller, self._plan = tables, shown, puller, plan

@@ -33,10 +33,18 @@ from concordance.shared_model.features import (
     joined,
     phrases_in,
 )
-from concordance.shared_model.table import FORMAT, MOST_CELLS, MOST_FEATURES, MOST_FILLERS, Table
+from concordance.shared_model.table import (
+    FORMAT,
+    MOST_CELLS,
+    MOST_FEATURES,
+    MOST_FILLERS,
+    Table,
+    cut_to,
+    largest,
+)
 from concordance.wire.catalogue import Condition
 
-METHOD = f"table-2 {FORMAT}"  # change it with anything that could alter a table
+METHOD = f"table-3 {FORMAT}"  # change it with anything that could alter a table
 
 _SURVEYED_TERMS, _TERMS_AT_ONCE = 30_000_000, 1_000_000
 _COMMON = 10  # times the floor: the hubs get the rate of such a feature, though it has no cell
@@ -84,11 +92,8 @@ def table_from(cases: Cases, sample: Notes, size: int, floor: int, shuffle: int)
     cells, patients = by_condition(cases, chosen, size)
     keys, having = cells.vocabulary[cells.rows], _whole(cells.having)
     shown = np.union1d(keys, usual.features[usual.notes >= _COMMON * floor])
-    shown = shown[_largest(usual.notes_with(shown), MOST_FEATURES)]
-    kept = np.flatnonzero(np.isin(keys, shown))
-    kept = kept[_largest(having[kept], MOST_CELLS)]
-    kept = kept[np.argsort(cells.groups[kept], kind="stable")]
-    return Table(
+    kept = np.argsort(cells.groups, kind="stable")
+    table = Table(
         floor,
         int(_whole(rounded(np.array(usual.surveyed), floor))),
         counter.spelled(shown),
@@ -100,6 +105,7 @@ def table_from(cases: Cases, sample: Notes, size: int, floor: int, shuffle: int)
         rows=shown.searchsorted(keys[kept]),
         having=having[kept],
     )
+    return cut_to(table, MOST_FEATURES, MOST_CELLS)
 
 
 class _PhraseCounter:
@@ -175,7 +181,7 @@ def _fillers(cases: Cases, floor: int) -> Words:
     users = np.bincount(rows, having)
     spread = np.bincount(rows, having * having / sizes) * everyone / users - users - len(tallies)
     is_flat = (users >= _FEWEST_FOR_A_FILLER * floor) & (spread < _MOST_SPREAD * users)
-    flat: Words = words[is_flat][_largest(users[is_flat], MOST_FILLERS)]
+    flat: Words = words[is_flat][largest(users[is_flat], MOST_FILLERS)]
     return flat
 
 
@@ -184,11 +190,6 @@ def _distinct(values: Integers) -> Integers:
     values = np.sort(values)
     distinct: Integers = values[np.diff(values, prepend=-1) != 0]
     return distinct
-
-
-def _largest(values: np.ndarray, count: int) -> Integers:
-    """The places of so many of the largest, rising."""
-    return np.sort(np.argsort(-values, kind="stable")[:count])
 
 
 def _whole(counts: np.ndarray) -> Integers:
