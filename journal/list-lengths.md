@@ -77,3 +77,20 @@ allowed, for at most twice the risk.
 
 It is still harsh where lengths are spread. The epoch of the last row refuses every list over 32 until it is
 calibrated again, although its questions were covered 97.3% of the time over all lengths.
+
+## A list that is a little longer
+
+After a calibration on lists of 50, one of 51 was refused. These were reasoned through, and the last was built.
+
+| Option | Why not |
+|---|---|
+| Raise every chance by 51/50, or lower the cutoffs | It assumes that a scorer weighs each candidate alone, and that the newcomer takes an average share. A language model does neither. docs/guarantees.md has a scorer that defeats any such bound. |
+| Ask twice, with two lists of 50 that cover the 51 | Sound, and it adds no candidate for nothing. But it doubles the nodes' work and the liars' support, and an audit entry would need two sets of replies. For one candidate in a set of 5 to 18, that is too dear. |
+| Leave out one candidate by lot, and keep it | Exact for lists in random order. But in the top 51 of a ranking, the 51st may be the answer, which no case stands for. |
+| Weigh the caller's first 50, and keep the rest | Exact for both kinds of list, and the set is the one that the caller would get for those 50. |
+
+Each further candidate adds one to the set, so the limit of a tenth is about size, and no proof needs it.
+
+My first version forgot bridges. An earlier epoch with lists of 60 would have weighed all 51, and a later one with lists of 50 only
+the start. Neither set contains the other, so a retry across the change could have got the worse of the two. Such a list is now refused for
+the bridge's minute.

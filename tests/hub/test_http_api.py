@@ -35,7 +35,6 @@ BAD_REQUESTS = {
     "no candidates": ({"question": "q"}, "no candidates"),
     "an empty list": ({"question": "q", "candidates": []}, "candidates"),
     "duplicates": ({"question": "q", "candidates": ["a", {"text": "a"}]}, "'a' is listed twice"),
-    "more than calibrated": ({"question": "q", "candidates": [*map(str, range(51))]}, "too many"),
     "more than the limit": ({"question": "q", "candidates": [*map(str, range(1001))]}, "1000"),
     "a blank question": ({"question": " ", "candidates": ["a"]}, "blank"),
     "a long question": ({"question": "q" * 20_001, "candidates": ["a"]}, "20000"),

@@ -1,5 +1,7 @@
 """A list's length gets a set that is valid for it, or a refusal."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -10,11 +12,12 @@ from concordance.epoch.cohorts import cohorts_for
 from concordance.epoch.record import Calibration, CalibrationQuestion, LengthBand
 from concordance.epoch.rule import EpochRule
 from concordance.hub.answering.candidates import choices_in
+from concordance.hub.answering.long_lists import within_proof
 from concordance.hub.calibration.report import report_on
 from concordance.hub.epochs.prepared import PreparedEpoch, summarise
 from concordance.hub.muting.terms import Mutes
-from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import reply_to
+from concordance.wire.api import Candidate
 from tests.hub.made_up_epochs import holds, listed, record_for
 
 
@@ -27,14 +30,44 @@ def test_p1_a_few_long_lists_do_not_license_long_lists():
     calibration = calibration_with(np.random.default_rng(0), {50: 1000, 800: 20})
     record = record_for(calibration)
     rule = EpochRule(record, calibration)
-    assert (
-        "more than 50 candidates will be refused"
-        in report_on(record, calibration, rule, 0).notes[-1]
-    )
+    assert "weigh at most 50 candidates" in report_on(record, calibration, rule, 0).notes[-1]
     epoch = PreparedEpoch(record, calibration, rule)
-    assert len(choices_in(epoch, [f"name {n}" for n in range(50)]).asked) == 50
-    with pytest.raises(HubRefusal, match="too few lists longer than 50"):
-        choices_in(epoch, [f"name {n}" for n in range(51)])
+    for length in 50, 51, 55, 56, 800:
+        names = [f"name {n}" for n in range(length, 0, -1)]
+        choices, lack = taken(epoch, names)
+        assert choices.asked == sorted(names[:50])
+        assert [each.text for each in choices.unweighed] == sorted(names[50:])
+        assert lack is None if length <= 55 else "too few lists longer than 50" in lack
+
+
+def test_spellings_of_one_name_are_weighed_together_and_keep_their_ids():
+    epoch = epoch_of({3: 300})
+    choices, lack = taken(epoch, ["c", "b", "a", Candidate("d", "7"), "B", "D"])
+    assert (choices.asked, lack) == (["B", "a", "c"], None)
+    assert choices.named[0] == [Candidate("B"), Candidate("b")]
+    assert choices.unweighed == [Candidate("D"), Candidate("d", "7")]
+
+
+@pytest.mark.parametrize(("before", "after"), [(20, 30), (30, 20), (20, 21), (20, 20)])
+def test_p6_a_bridge_answers_only_lists_that_each_of_its_rules_would_cut_alike(before, after):
+    earlier, later, bridge = epoch_of({before: 300}), epoch_of({after: 300}), epoch_of({after: 300})
+    bridge.earlier = [SimpleNamespace(epoch=earlier)]
+    for length in range(18, 36):
+        names = [f"name {n}" for n in range(length)]
+        (first, refused), (second, is_refused) = taken(earlier, names), taken(later, names)
+        is_sound = not is_refused and (bool(refused) or first.asked == second.asked)
+        assert (taken(bridge, names)[1] is None) == is_sound
+
+
+def epoch_of(counts):
+    calibration = calibration_with(np.random.default_rng(0), counts)
+    record = record_for(calibration)
+    return PreparedEpoch(record, calibration, EpochRule(record, calibration))
+
+
+def taken(epoch, given):
+    question = epoch.calibration.cutoff[0].asked.question
+    return within_proof(epoch, question, given, choices_in(epoch, given))
 
 
 def set_of(rule, case):
@@ -93,8 +126,8 @@ def test_p1_a_stored_default_list_is_refused_like_any_other_of_its_length():
     calibration = calibration_with(np.random.default_rng(0), {40: 300, 50: 1})
     calibration = replace(calibration, default_candidates=calibration.cutoff[-1].asked.candidates)
     record = record_for(calibration)
-    with pytest.raises(HubRefusal, match="too few lists longer than 40"):
-        choices_in(PreparedEpoch(record, calibration, EpochRule(record, calibration)), None)
+    epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
+    assert "a list of 50 or more" in taken(epoch, None)[1]
 
 
 @given(st.dictionaries(st.integers(1, 1000), st.integers(1, 300), min_size=1, max_size=12))

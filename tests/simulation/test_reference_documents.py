@@ -6,7 +6,8 @@ import shutil
 
 import pytest
 
-from concordance.client.errors import Refusal
+from concordance.client.errors import NotProven, Refusal
+from concordance.measure.load.recheck import recheck
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
@@ -53,3 +54,26 @@ def test_the_stated_evidence_decides_what_nodes_search(library):
         library.first_epoch(evidence="notes")
         assert client.status().epoch.evidence == "notes"
         assert 0 < len(library.ask().answers) < len(catalogue)
+
+
+def test_p1_a_slightly_longer_list_gets_the_set_of_its_start_and_all_the_rest(library):
+    with library.client() as client:
+        client.calibrate(CalibrationRequest(list(listed_cases(300, 0)), evidence="reference"))
+        for case in listed_cases(20, 1, length=14):
+            start = client.ask(case.question, case.candidates[:12], details=True)
+            answer = client.ask(case.question, case.candidates, trace=True, details=True)
+            *weighed, one, other = answer.answers
+            assert weighed == start.answers and not answer.exact
+            assert [one.text, other.text] == sorted(case.candidates[12:])
+            assert one.precaution and one.shortlisted
+        assert recheck([answer], client.epoch) == (1, [])
+        served = [each.text for each in answer.answers]
+        explained = json.loads(library.command("explain", answer.answer_id, "--json").stdout)
+        assert explained["matches"] and [each["text"] for each in explained["answers"]] == served
+        assert all(each in library.command("audit", "--json").stdout for each in served)
+
+        (case,) = listed_cases(1, 2, length=15)
+        with pytest.raises(NotProven, match="at most 14"):
+            client.ask(case.question, case.candidates)
+        leads = client.ask(case.question, case.candidates, accept_unproven=True).leads
+        assert {case.answer, *case.candidates[12:]} <= {each.text for each in leads}

@@ -183,7 +183,7 @@ class KeptCandidate(Struct, omit_defaults=True, gc=False):
     text: str
     assured_support: float  # the floor on the honest nodes' mean support, from 0 to 1
     id: str | None = None
-    # Kept only by the guide, by a bridge, or for missing nodes. These come last.
+    # Kept only by the guide, by a bridge, for missing nodes, or unweighed. These come last.
     precaution: bool = field(default_factory=_always_sent_false)
     shortlisted: bool = False  # only with `details`
     group: str | None = None  # likewise: what it and others of the catalogue are kinds of
@@ -219,6 +219,7 @@ class Trace(Struct):
     advised: list[str] | None = None  # by the guide, if the epoch uses one
     bridged: dict[int, "Trace"] = {}  # what each earlier epoch's rule was given
     cohort: int = 0  # the place of the question's among the epoch's `cohorts`
+    unweighed: list[str] = []  # the end of a long list, which the nodes did not see, and is kept
 
 
 class Answer(Struct, omit_defaults=True):
@@ -821,6 +822,7 @@ class AuditEntry(Struct):
     bridged: list[BridgedInput] = []
     cohort: int = 0  # as in a trace
     question_id: int = 0  # the number by which the nodes' own records know it
+    unweighed: list[str] = []  # the end of a long list, which was served after `kept`
 
     @property
     def service(self) -> str:

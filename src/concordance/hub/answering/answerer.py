@@ -18,7 +18,8 @@ from concordance.hub.answering.candidates import (
 )
 from concordance.hub.answering.details import with_details
 from concordance.hub.answering.ids import new_answer_id
-from concordance.hub.answering.proof import NotProven, lack_of_proof
+from concordance.hub.answering.long_lists import as_kept, within_proof
+from concordance.hub.answering.proof import NotProven
 from concordance.hub.answering.question import Question
 from concordance.hub.answering.set_sizes import SetSizes
 from concordance.hub.audit.record import Audit
@@ -154,7 +155,8 @@ class Answerer:
             raise await self._suggestions.refusal(unknown) from None
         if not question.is_rehearsal:  # which is made of names that the nodes have
             refuse_identifiers(_ASKED, text, choices.unnumbered)
-        question.epoch, question.lack_of_proof = epoch, lack_of_proof(epoch, text, choices.asked)
+        choices, question.lack_of_proof = within_proof(epoch, text, request.candidates, choices)
+        question.epoch = epoch
         if cohort := epoch.rule.place_for(text, choices.asked):
             choices = choices._replace(cohort=cohort)
         if question.lack_of_proof and not request.accept_unproven:
@@ -198,6 +200,7 @@ class Answerer:
                     bridged=list(bridged),
                     cohort=choices.cohort,
                     question_id=id,
+                    unweighed=[each.text for each in choices.unweighed] if replies else [],
                 ),
                 [index for index, _ in not_excluded],
                 epoch.calibration.catalogue,
@@ -268,6 +271,9 @@ class Answerer:
         )
         if request.details:
             answer = with_details(answer, epoch, choices, decision, replies)
+        if choices.unweighed:
+            answer.answers += as_kept(choices.unweighed, are_shortlisted=request.details)
+            answer.exact = False
         return answer, own[0].kept
 
 
@@ -295,7 +301,7 @@ def _trace(
     bridged: Sequence[BridgedInput],
 ) -> Trace:
     trace = _trace_of(epoch.panel, choices, outcome.counted, advice)
-    trace.cohort = choices.cohort
+    trace.cohort, trace.unweighed = choices.cohort, [each.text for each in choices.unweighed]
     for name in outcome.named(NodeState.QUARANTINED):
         trace.statuses[name] = "quarantined"
     for name, wait_ms in zip(epoch.panel.names, outcome.waits_ms, strict=True):

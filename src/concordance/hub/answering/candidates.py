@@ -34,6 +34,7 @@ class Choices(NamedTuple):
     # `asked`, unless the epoch has numbered them all: then nodes know them, and none identifies.
     unnumbered: Sequence[str] = ()
     cohort: int = 0  # the place of the question's, or of the nearest
+    unweighed: Sequence[Candidate] = ()  # the end of a long list, which is kept: see long_lists.py
 
     @property
     def is_whole_catalogue(self) -> bool:
@@ -63,12 +64,6 @@ def choices_in(epoch: PreparedEpoch, given: Given | None) -> Choices:
         choices = Choices(sorted(cast(Sequence[str], given)))
     else:
         choices = _list(given)
-    if len(choices.asked) > epoch.summary.longest_list:
-        raise HubRefusal(
-            "invalid_request",
-            f"too many candidates: {len(choices.asked)}, but the calibration had too few lists "
-            f"longer than {epoch.summary.longest_list} for the guarantee to hold beyond that",
-        )
     return choices if is_numbered else choices._replace(unnumbered=choices.asked)
 
 
@@ -131,14 +126,14 @@ def _list(given: Given) -> Choices:
     # Spellings of one name are scored once, and kept or dropped together.
     indices = {folded[text]: index for index, text in enumerate(asked)}
     named: dict[int, list[Candidate]] = {}
-    for each in sorted(map(_as_candidate, given), key=lambda each: each.text):
+    for each in sorted(map(as_candidate, given), key=lambda each: each.text):
         named.setdefault(indices[folded[each.text]], []).append(each)
     return Choices(asked, named)
 
 
 def _filter(catalogue: Catalogue, given: Given) -> dict[int, list[Candidate]]:
     named: dict[int, dict[str | None, Candidate]] = {}
-    for each in map(_as_candidate, given):
+    for each in map(as_candidate, given):
         by_text, by_id = catalogue.find(each.text), catalogue.find(each.id or "")
         places = [at for at in by_text if at in by_id] if by_text and by_id else by_text or by_id
         if by_text and not places:
@@ -162,7 +157,8 @@ def _filter(catalogue: Catalogue, given: Given) -> dict[int, list[Candidate]]:
     return {place: list(own.values()) for place, own in named.items()}
 
 
-def _as_candidate(given: str | Candidate) -> Candidate:
+def as_candidate(given: str | Candidate) -> Candidate:
+    """A plain text has no id."""
     return Candidate(given) if isinstance(given, str) else given
 
 

@@ -6,6 +6,7 @@ from concordance.epoch.record import WHOLE_VOTES
 from concordance.epoch.rule import CohortRule
 from concordance.hub.answering.bridging import list_of, widened
 from concordance.hub.answering.candidates import Choices, describe_kept, describe_not_excluded
+from concordance.hub.answering.long_lists import as_kept
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.prepared import EarlierRule, PreparedEpoch
 from concordance.hub.nodes.outcome import Panel
@@ -72,7 +73,8 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     return Explanation(
         entry,
         matches=matches if is_recomputed else None,
-        answers=describe_kept(epoch, choices, decision),
+        answers=describe_kept(epoch, choices, decision)
+        + as_kept([*map(Candidate, entry.unweighed)]),
         supporters=supporters,
         missing=epoch.missing(entry.replies),
         muted=epoch.summary.muted,

@@ -100,7 +100,7 @@ def summary_of(entry: AuditEntry, not_excluded: Sequence[int] | None) -> StoredS
         entry.caller,
         entry.epoch,
         bytes.fromhex(entry.question_hash),
-        stored(entry.kept),
+        [*stored(entry.kept), *entry.unweighed],
         None if not_excluded is None else stored(not_excluded),
         unproven=entry.unproven,
     )

@@ -153,7 +153,7 @@ def _notes_on_cohorts(
         )
     longest = max(each.longest_list for each in rule.cohorts)
     if any(len(each.asked.candidates) > longest for each in calibration.cutoff):
-        yield f"lists of more than {longest} candidates will be refused"
+        yield f"nodes will weigh at most {longest} candidates, and much longer lists be refused"
 
 
 def _notes_on_strata(

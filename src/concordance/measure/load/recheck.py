@@ -147,6 +147,7 @@ def _fault(
             its_set.intersection_update(own.conditions or trace.candidates)
             its_set.update(each.text for each in answer.answers)
         expected |= its_set
+    expected.update(trace.unweighed)
     if listed is not None:
         expected.intersection_update(listed)
     served = [each.text for each in answer.answers]
