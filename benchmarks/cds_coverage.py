@@ -116,10 +116,11 @@ async def measure(cluster, count):
         json.dumps({"prefetch": prefetch_for(e.question), "time": str(now), "answer": e.answer})
         for e in typed
     ]
-    made = cases_in(charts).made
+    made, *_, of_charts = cases_in(charts)
     async with AsyncClient.from_profile(cluster.profile) as client:
         for name, questions in ("typed", typed), ("charts", made):
-            await client.calibrate(CalibrationRequest(questions=questions, catalogue=catalogue))
+            request = CalibrationRequest(questions=questions, catalogue=catalogue)
+            await client.calibrate(request, service=None if name == "typed" else of_charts)
             print(f"Calibrated on {len(questions)} cases: {name}")
             if name == "typed":
                 report("typed questions", cases, await typed_sets(client, cases))

@@ -109,6 +109,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 
 - [The epoch protocol](epoch-protocol.md)
 - [A bridge between epochs](bridges.md)
+- [Services: several records under one number](services.md)
 - [One writer for epochs](one-writer.md)
 - [Standing orders get a majority](standing-orders.md)
 - [A ledger for orders and confirmations](ledger.md)

@@ -119,6 +119,7 @@ def test_a_card_claims_the_guarantee_only_for_charts_that_are_read_as_the_cases_
         return asyncio.run(run())[0]["detail"]
 
     cluster = make_cluster(hubs=1)
+    calibrate(cluster)
     live, *past = (each for each in labelled(cluster) if each.group == "common")
     charts = [{"prefetch": prefetch(e), "time": ago(0), "answer": e.answer} for e in past[:400]]
     (tmp_path / "charts.jsonl").write_text("".join(json.dumps(each) + "\n" for each in charts))
@@ -126,23 +127,24 @@ def test_a_card_claims_the_guarantee_only_for_charts_that_are_read_as_the_cases_
         [sys.executable, "-m", "concordance", "cds", "cases", tmp_path / "charts.jsonl"]
     )
     (tmp_path / "cases.jsonl").write_bytes(made)
+    assert "has not calibrated the service cds" in shown()
     catalogue, profile = cluster.workload / "catalogue.jsonl", str(cluster.profile)
     concordance(
-        *("calibrate", tmp_path / "cases.jsonl", "--catalogue", catalogue),
+        *("calibrate", tmp_path / "cases.jsonl", "--catalogue", catalogue, "--service", "cds"),
         env={"CONCORDANCE_PROFILE": profile},
     )
     detail = shown()
     assert "at least 95%" in detail
     chart = worded(prefetch(live))
-    with Client.from_profile(cluster.profile) as client:
+    with Client.from_profile(cluster.profile, "cds") as client:
         expected = [e.text for e in client.ask(chart.question, findings=chart.findings).answers]
     lines = detail.split("Such lists")[0].split("\n")
     listed = [line[2:].replace("\\", "") for line in lines if line[:2] == "- "]
     assert expected and sorted(listed) == sorted(expected)
     assert "has not shown" in shown(days=7)
+    calibrate(cluster, catalogue=read_catalogue(catalogue))  # the default one, on typed cases
     assert "Leads: " in shown(days=7, accept_unproven=True)
-    calibrate(cluster, questions=5, add=True)  # typed cases are in no cohort of charts
-    assert "at least 95%" in shown()
+    assert shown().partition("Epoch")[0] == detail.partition("Epoch")[0]
 
 
 def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
@@ -151,7 +153,7 @@ def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
         return json.dumps({"prefetch": prefetch, "time": ago(0), "answer": "flu"} | fields)
 
     fever = line(bundle_of({}))
-    cases, unasked, _ = cases_in([fever, line(None), "", fever])
+    cases, unasked, *_ = cases_in([fever, line(None), "", fever])
     assert ([each.occurrence for each in cases], unasked) == ([1, 2], 1)
     for bad in (
         "{",
@@ -244,7 +246,7 @@ def test_further_pages_are_fetched_from_the_callers_own_server_and_no_other():
                 assert "could not read" in card["summary"]
             assert not at_other and not any(hub.calls for hub in hubs)
             [card] = await cards(page("fever", f"{base}?page=2"), **hook)
-            assert card["extension"]["concordance.question"].endswith(" fever. rash. cough.")
+            assert card["extension"]["concordance.question"].endswith("\nfever. rash. cough.")
             assert at_own[-1] == ("/fhir/Observation?page=3", "Bearer t")
             await cards(page("fever", f"{base}?page=3&sig=a%2Fb%2Cc"), **hook)
             assert at_own[-1][0] == "/fhir?page=3&sig=a%2Fb%2Cc"

@@ -177,8 +177,8 @@ def test_any_finding_is_read_by_a_node_as_the_chart_has_it_and_alike_in_a_case(f
         assert sense == (Context.NEGATED if is_denied else Context.PRESENT), chart.question
 
 
-def test_the_tag_changes_with_the_reader_that_checks_the_wording():
-    assert (worded({"findings": None}).tag, RULES.split()[0]) == ("[cds3d30x]", "reading-4")
+def test_the_service_changes_with_the_reader_that_checks_the_wording():
+    assert (worded({"findings": None}).service, RULES.split()[0]) == ("cds-no-patient", "reading-4")
 
 
 @pytest.mark.parametrize(
@@ -281,12 +281,12 @@ def test_a_later_stage_of_one_samples_result_replaces_the_earlier(stages):
         ]
         for results in both, both[::-1]:
             question = worded({"findings": bundle_of({}, *results)}).question
-            assert question.lower().endswith(f"] fever. {said}.")
+            assert question.lower() == f"fever. {said}."
 
 
 def test_a_finding_with_a_foreign_negation_is_left_out_and_the_rest_is_asked():
     chart = worded({"findings": bundle_of({}, {"code": concept(text="kein husten")})})
-    assert (chart.question, chart.left_out) == (f"{chart.tag} fever.", 1)
+    assert (chart.question, chart.left_out) == ("fever.", 1)
 
 
 def test_another_patients_chart_is_not_asked_about():

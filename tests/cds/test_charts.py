@@ -13,8 +13,8 @@ THEN = datetime(2026, 6, 15, 12, tzinfo=UTC)
 
 
 def asked(bundle, **settings):
-    """Without its tag and its last full stop."""
-    return worded({"findings": bundle}, **settings).question.partition(" ")[2].removesuffix(".")
+    """Without its last full stop."""
+    return worded({"findings": bundle}, **settings).question.removesuffix(".")
 
 
 PRESENT = [
@@ -142,7 +142,7 @@ RANGE = [{"low": {"value": 3.5, "unit": "mmol/L"}, "high": {"value": 5, "unit": 
 )
 def test_results_and_denials_are_worded_or_counted_as_left_out(result, words):
     chart = worded({"patient": None, "findings": bundle_of({}, result)})
-    assert chart.question == (f"[cds3d30] fever. {words}." if words else "[cds3d30] fever.")
+    assert chart.question == (f"fever. {words}." if words else "fever.")
     assert chart.left_out == (words is None)
 
 
@@ -161,14 +161,14 @@ def test_of_the_patient_only_age_and_sex_are_asked(patient, words):
     named = {"name": [{"family": "Roe"}], **patient}
     findings = bundle_of({"effectiveDateTime": "2026-06-10"})
     question = worded({"patient": named, "findings": findings}, at=THEN).question
-    assert question == f"[cds3d30] {words}. fever."
+    assert question == f"{words}. fever."
     assert not identifiers_in(question, [])
 
 
-def test_each_way_of_reading_has_its_own_tag():
+def test_each_way_of_reading_has_its_own_service():
     findings, patient = {"findings": bundle_of({})}, {"patient": {}}
     charts = worded(findings), worded(findings | patient), worded(findings | patient, days=7)
-    assert len({each.tag for each in charts}) == 3
+    assert [each.service for each in charts] == ["cds-no-patient", "cds", "cds-7-days"]
 
 
 def test_a_past_chart_is_read_as_it_stood_then():

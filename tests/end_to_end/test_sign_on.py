@@ -134,7 +134,7 @@ def test_a_card_has_the_answers_id_and_the_record_has_its_clinician(cluster, cli
     body = {"context": {"userId": "Practitioner/7"}, "prefetch": {"findings": bundle_of({})}}
 
     async def card(token=None, **settings):
-        async with AsyncClient.from_profile(cluster.profile) as hubs:
+        async with AsyncClient.from_profile(cluster.profile, "default") as hubs:
             app = make_app(hubs, wait_s=30, **settings)
             async with TestClient(TestServer(app)) as ehr:
                 headers = {"Authorization": f"Bearer {token}"} if token else {}

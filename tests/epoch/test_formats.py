@@ -7,7 +7,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from concordance.epoch.codec import decode_calibration, decode_record, encode_calibration
+from concordance.epoch.codec import (
+    decode_calibration,
+    decode_record,
+    decode_records,
+    encode_calibration,
+    stored_together,
+)
 from concordance.epoch.record import FORMAT_VERSION, Bridged, digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import DiskError
@@ -51,6 +57,15 @@ def test_a_bridge_names_the_epoch_that_it_also_serves():
     earlier = record_of("epochs-6")
     expected = Bridged(earlier.number, digest(earlier), changed=(earlier.members[0].name,))
     assert record_of("epochs-6-bridge").bridged == (expected,)
+
+
+def test_an_epochs_services_share_its_digest_and_are_written_as_they_were_read():
+    [path] = SAMPLES.glob("epochs-6-services/record-*")
+    records = decode_records(path.read_bytes())
+    assert [(e.service, e.last_change) for e in records.values()] == [("default", 1), ("drugs", 2)]
+    assert all(path.name.endswith(digest(each).hex()) for each in records.values())
+    assert stored_together([*map(replace, records.values())]) == records
+    assert record_of("epochs-5").service == "default"
 
 
 def test_format_5_is_written_byte_for_byte_as_the_last_release_wrote_it():

@@ -30,8 +30,8 @@ def typed(words):
     return " ".join(["sore"] * words)
 
 
-def coded(count, tag=""):
-    return as_question([Finding(f"sign {n}") for n in range(count)], tag and f"{tag} A chart")
+def coded(count):
+    return as_question([Finding(f"sign {n}") for n in range(count)])
 
 
 def ranges(lengths):
@@ -127,7 +127,7 @@ def test_p1_short_questions_are_covered_or_refused_and_cost_long_ones_nothing(sh
 
 def test_p1_no_form_borrows_the_proof_of_another():
     dice = np.random.default_rng(0)
-    texts = [typed(20)] * 300 + [coded(6, "[chart1]")] * 250 + [coded(6)] * 100
+    texts = [typed(20)] * 300 + [coded(6)] * 250
     scored = [open_question(dice, 0) for _ in texts]
     cutoff = (
         replace(e, asked=replace(e.asked, question=t)) for e, t in zip(scored, texts, strict=True)
@@ -135,10 +135,9 @@ def test_p1_no_form_borrows_the_proof_of_another():
     record = record_for(calibration := Calibration(tuple(cutoff), catalogue=CATALOGUE))
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     assert [each.cases for each in record.cohorts] == [300, 250]
-    assert not any(lack_of_proof(epoch, each) for each in (typed(50), coded(7, "[chart1]")))
-    assert "another form" in lack_of_proof(epoch, coded(6))
-    assert "another form" in lack_of_proof(epoch, coded(6, "[chart2]"))
-    assert "too short: it has 2 findings" in lack_of_proof(epoch, coded(2, "[chart1]"))
+    assert not any(lack_of_proof(epoch, each) for each in (typed(50), coded(7)))
+    assert "another form" in lack_of_proof(epoch, as_question([Finding(code="R50.9")] * 6))
+    assert "too short: it has 2 findings" in lack_of_proof(epoch, coded(2))
     assert "too short: it has 4 words" in lack_of_proof(epoch, "chest pain and fever")
 
 

@@ -14,7 +14,7 @@ from concordance.wire.api import Candidate
 from concordance.wire.catalogue import without_respellings
 from concordance.wire.frames import Violation
 from concordance.wire.messages import NumberedTexts, Question, Questions
-from concordance.wire.numbering import Numbering, unpack
+from concordance.wire.numbering import Numbering, together, unpack
 from tests.epoch.clock import SimulatedLoop
 from tests.hub.benches import make_bench
 
@@ -30,6 +30,16 @@ def test_a_numbered_list_comes_back_whole_and_needs_no_check_for_respellings(lis
         assert numbers is not None
         assert without_respellings(asked) == sorted(asked)
         assert not any(map(str.isspace, asked))
+
+
+@given(st.lists(st.lists(texts), min_size=2, max_size=4))
+def test_several_services_number_their_own_candidates_in_one_list(lists):
+    alone = [Numbering([each]) for each in lists]
+    joined = together(alone)
+    assert len({each.digest for each in joined}) == 1
+    for own, shared in zip(alone, joined, strict=True):
+        assert unpack(shared.pack(own.texts), joined[0].texts) == own.texts
+        assert all(shared.has_each_once(each) == own.has_each_once(each) for each in lists)
 
 
 def test_a_candidate_with_an_id_is_not_taken_for_a_numbered_text():

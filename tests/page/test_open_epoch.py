@@ -398,12 +398,6 @@ def test_the_promise_always_comes_with_its_conditions_and_the_hubs_doubts(page, 
     expect(page.locator("body")).not_to_contain_text(re.compile("guarantee|coverage_low"))
 
 
-def test_a_typed_question_is_warned_of_where_a_program_worded_the_cases(page):
-    reply_with(page, made_up_answer(wording="[cds1d30]"))
-    ask(page, "q")
-    expect(page.locator("#outcome .notice")).to_contain_text("and not on typed ones")
-
-
 def test_what_liars_alone_could_have_backed_is_shown_but_never_called_supported(page):
     pushed = {"text": "pushed", "assured_support": 0}
     reply_with(page, made_up_answer(answers=[kept("gout"), pushed]))

@@ -8,6 +8,7 @@ import http.client
 import json
 import time
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 
 from msgspec.structs import replace
@@ -15,8 +16,9 @@ from msgspec.structs import replace
 from concordance.client.errors import NotFound, Refusal, Unreachable
 from concordance.client.hubs import successes
 from concordance.lab.chaos.history import Ordered, TokenUse
+from concordance.measure.load.recheck import recheck
 from concordance.wire.api import CalibrationRequest, TokenRequest
-from concordance.wire.catalogue import Condition
+from concordance.wire.catalogue import Catalogue, Condition
 
 FAILURES = Refusal, Unreachable
 FIRST_CASES = 400
@@ -198,12 +200,17 @@ class Cases(Shift):
             self.story.may_have_reverted = True
 
     def _calibrate(self, hub, what, **fields):
-        done = self.consortium.calibrate(hub, replace(CalibrationRequest(force=True), **fields))
-        if done.outcome == "acknowledged":
-            self.story.acknowledged(f"{what}, in epoch {done.epoch}", hub)
-        else:
-            self.story.say(f"not {what}, at {hub}: {done.outcome} {done.detail}")
-        return done.outcome == "acknowledged"
+        return _calibrated(self.story, hub, what, None, **fields)
+
+
+def _calibrated(story, hub, what, service, **fields):
+    request = replace(CalibrationRequest(force=True), **fields)
+    done = story.consortium.calibrate(hub, request, service)
+    if done.outcome == "acknowledged":
+        story.acknowledged(f"{what}, in epoch {done.epoch}", hub)
+    else:
+        story.say(f"not {what}, at {hub}: {done.outcome} {done.detail}")
+    return done.outcome == "acknowledged"
 
 
 class Diagnoses(Shift):
@@ -300,4 +307,81 @@ class Nights(Shift):
             self.story.acknowledged(f"took up {name}'s new notes, in epoch {done.epoch}", hub)
 
 
-SHIFTS = Tokens, Quarantines, Mutings, Cases, Diagnoses, Backups, Members, Nights
+class Services(Shift):
+    """Adds a second service, asks it, changes its cases and edition, and reverts and removes it.
+
+    The checker and the other shifts judge the default service meanwhile, as if it were alone.
+    """
+
+    pause_s = 3.0
+    NAME = "second"
+
+    def __init__(self, story):
+        super().__init__(story)
+        self._cases = self.consortium.cases[-FIRST_CASES:]
+        self._editions = [[*self.history.catalogue, Condition("second syndrome of type 0")]]
+        self._exists = False  # None while that is in doubt
+        self._removed, self._answers = set(), []
+        if self.dice.random() < 0.75:
+            self._add(self.consortium.hubs[0])
+            self.story.back_up(self.consortium.hubs[0])
+
+    def step(self, hub):
+        steps = [self._remove_case, self._change_edition, self._revert, self._end, self._ask]
+        (self.dice.choice(steps) if self._exists else self._add)(hub)
+        self._ask(hub)
+
+    def unmet(self, is_restored):
+        with self.consortium.client() as client:
+            summary = client.summary(service=self.NAME)
+            if not is_restored and self._exists not in (None, bool(summary)):
+                yield f"services: the second is {'back' if summary else 'lost'}"
+            held = client.cases(summary.number, service=self.NAME) if summary else []
+            for question in sorted(self._removed & {each.case.question for each in held}):
+                yield f"services: a removed case is back: {question}"
+            if summary:
+                self._ask(self.consortium.hubs[0])
+            detail = partial(client.epoch, service=self.NAME)
+            for edition in () if is_restored else self._editions:
+                yield from recheck(self._answers, detail, Catalogue(edition))[1]
+
+    def _ask(self, hub):
+        question = self.dice.choice(self.history.questions).question
+        with self.consortium.client(hub) as client, suppress(*() if self._exists else [NotFound]):
+            self._answers.append(answer := client.ask(question, trace=True, service=self.NAME))
+            assert answer.service == self.NAME
+
+    def _add(self, hub):
+        self._exists = None
+        cases = [each for each in self._cases if each.question not in self._removed]
+        terms = {"catalogue": self._editions[-1], "no_splits": True}
+        self._exists = self._calibrate(hub, "added", questions=cases, **terms) or None
+
+    def _end(self, hub):
+        self._exists = None
+        with self.consortium.client(hub) as client:
+            if client.remove_service(self.NAME).remark is None:
+                self._exists = False
+                self.story.acknowledged("removed the second service", hub)
+
+    def _remove_case(self, hub):
+        with self.consortium.client(hub) as client:
+            number = client.status().epoch.number
+            stored = self.dice.choice(client.cases(number, service=self.NAME))
+        if self._calibrate(hub, f"removed {stored.id}", remove=[stored.id]):
+            self._removed.add(stored.case.question)
+
+    def _change_edition(self, hub):
+        added = Condition(f"second syndrome of type {len(self._editions)}")
+        self._editions.append(edition := [*self._editions[-1], added])
+        self._calibrate(hub, "changed the edition", catalogue=edition, no_splits=True)
+
+    def _revert(self, hub):
+        if not self._calibrate(hub, "reverted", back_to=0, force=False):
+            self.story.may_have_reverted = True
+
+    def _calibrate(self, hub, what, **fields):
+        return _calibrated(self.story, hub, f"{what}, in the second service", self.NAME, **fields)
+
+
+SHIFTS = Tokens, Quarantines, Mutings, Cases, Diagnoses, Backups, Members, Nights, Services

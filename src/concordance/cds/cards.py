@@ -4,16 +4,18 @@ import asyncio
 import re
 import ssl
 import string
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 from typing import Any
 
 from concordance.cds.charts import DAYS, Worded, worded
 from concordance.cds.fhir import UnreadableChart
 from concordance.cds.pages import Json, patient_of, whole_prefetch
 from concordance.client.asynchronous import AsyncClient
-from concordance.client.errors import NotProven
+from concordance.client.errors import NotFound, NotProven
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Answer, KeptCandidate, Leads, NotExcluded
+from concordance.wire.api import Answer, AnswerOrLeads, KeptCandidate, Leads, NotExcluded
+from concordance.wire.calls import NO_PATIENT
 
 _MOST_LEADS = 20
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
@@ -42,11 +44,14 @@ async def card_for(
     **who: Any,
 ) -> Json:
     """A failure gets a card too, as silence would read as "nothing to consider"."""
-    asking = client.ask(
-        chart.question, findings=chart.findings, accept_unproven=accept_unproven, **who
-    )
+    ask = partial(client.ask, chart.question, findings=chart.findings, **who)
+    service = client.profile.service or chart.service
     try:
-        reply = await asyncio.wait_for(asking, wait_s)
+        async with asyncio.timeout(wait_s):
+            try:
+                reply = await ask(service=service, accept_unproven=accept_unproven)
+            except NotFound:
+                return await _without_service(service, ask, accept_unproven)
     except TimeoutError:
         return _card("Concordance could not answer", f"No hub replied within {wait_s:g} s.")
     except NotProven as refusal:
@@ -65,6 +70,18 @@ async def card_for(
     # Confirming the diagnosis takes both.
     extension = {"concordance.answer_id": answer_id, "concordance.question": chart.whole}
     return {**shown, "detail": detail, "extension": extension}
+
+
+async def _without_service(
+    service: str, ask: Callable[..., Awaitable[AnswerOrLeads]], accept_unproven: bool
+) -> Json:
+    """The default service's cases prove nothing for charts, and no chart may join its sample."""
+    why = f"its operator has not calibrated the service {service}"
+    if not accept_unproven:
+        return _unproven(why, None)
+    reply = await ask(accept_unproven=True, question_id=NO_PATIENT)
+    found = reply.leads if isinstance(reply, Leads) else reply.answers
+    return _unproven(why, [each.text for each in found])
 
 
 def _unproven(why: str, leads: list[str] | None) -> Json:

@@ -22,11 +22,12 @@ class Cases(NamedTuple):
     made: list[LabelledQuestion]
     unasked: int  # charts that the service would not have asked about
     left_out: int  # findings that were later, personal or unclear
+    service: str  # that they are for. It is empty with no chart.
 
 
 def cases_in(lines: Iterable[str], days: int = DAYS) -> Cases:
     """One for each chart that the service would have asked about."""
-    cases, tags, alike, unasked, left_out = [], set[str](), Counter[str](), 0, 0
+    cases, services, alike, unasked, left_out = [], set[str](), Counter[str](), 0, 0
     for number, line in enumerate(lines, 1):
         if not line.strip():
             continue
@@ -44,8 +45,8 @@ def cases_in(lines: Iterable[str], days: int = DAYS) -> Cases:
         except MALFORMED:
             needed = "a `prefetch` of FHIR resources, a `time` and an `answer`"
             raise ConcordanceError(f"line {number} is not JSON with {needed}") from None
-        tags.add(read.tag)
-        if len(tags) > 1:
+        services.add(read.service)
+        if len(services) > 1:
             raise ConcordanceError(f"line {number}: give every chart a `patient`, or none")
         left_out += read.left_out
         if read.findings:
@@ -54,7 +55,7 @@ def cases_in(lines: Iterable[str], days: int = DAYS) -> Cases:
             cases.append(LabelledQuestion(question, answer, occurrence=alike[question]))
         else:
             unasked += 1
-    return Cases(cases, unasked, left_out)
+    return Cases(cases, unasked, left_out, "".join(services))
 
 
 def _moment(written: str) -> datetime:

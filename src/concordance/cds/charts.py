@@ -4,10 +4,10 @@ A finding enters only in a form that is known to mean present or absent, for thi
 these days. Every other recent one is counted as left out. Hubs read no text of such a question, but
 plug-ins take only text, so the same findings go beside them in words:
 
-    [cds3d30] 45 year old woman. Fever. High potassium. No cough.
+    45 year old woman. Fever. High potassium. No cough.
 
-The tag names this way of reading. Hubs prove a chart's set only from cases that have the same tag.
-So change `_TAG` with anything that changes a question.
+Charts that are read in another way are another kind of question, so each way asks a service of its
+own. Change `_SERVICE` with anything that changes a question.
 """
 
 from collections.abc import Set
@@ -37,7 +37,7 @@ from concordance.reading.other_languages import foreign_negation_in
 from concordance.wire import api
 
 DAYS = 30  # an older finding is taken to belong to another illness
-_TAG = "cds3"
+_SERVICE = "cds"
 _OLDEST_YEARS = 90  # a greater age could identify the patient
 _PEOPLE = {"female": ("girl", "woman"), "male": ("boy", "man")}
 _CLOCKS_DIFFER = timedelta(minutes=5)  # the EHR's may be ahead of this one
@@ -50,7 +50,7 @@ class LongChart(UnreadableChart):
 class Worded(NamedTuple):
     """A chart as a question."""
 
-    tag: str
+    service: str  # the one for charts that are read in this way
     question: str  # the findings in words. Both are empty if the patient has no recent finding.
     findings: list[api.Finding]
     left_out: int  # findings that were personal, or not clearly present or absent
@@ -100,12 +100,13 @@ def worded(
             has_any |= each.result in POSITIVE
         else:
             left_out.add((each.labels, each.codes))
-    tag = f"[{_TAG}d{days}{'' if 'patient' in prefetch else 'x'}]"
+    service = _SERVICE if days == DAYS else f"{_SERVICE}-{days}-days"
+    service += "" if "patient" in prefetch else "-no-patient"
     if not has_any:
-        return Worded(tag, "", [], len(left_out))
+        return Worded(service, "", [], len(left_out))
     asked = [*map(api.Finding, filter(None, [_person(patient, now)])), *said.values()]
     sentences = ("No " * (each.mark == "absent") + each.text for each in asked)
-    chart = Worded(tag, f"{tag} {'. '.join(sentences)}.", asked, len(left_out))
+    chart = Worded(service, f"{'. '.join(sentences)}.", asked, len(left_out))
     if len(as_question(asked, chart.question)) > api.MAX_QUESTION_CHARACTERS:
         raise LongChart("the findings are too many for one question")
     return chart

@@ -51,15 +51,13 @@ def cohorts_for(
     Under `fewest_words`, the cases are no fair sample.
     """
     shapes = [shape_of(each.question, each.candidates) for each in cases]
-    forms = Counter((each.form, each.tag) for each in shapes).most_common()
+    forms = Counter(each.form for each in shapes).most_common()
     fewest, cohorts = min(fewest, forms[0][1]), list[Cohort]()
-    for (form, tag), _ in forms:
-        lengths = sorted(each.length for each in shapes if (each.form, each.tag) == (form, tag))
+    for form, _ in forms:
+        lengths = sorted(each.length for each in shapes if each.form == form)
         for shortest, longest in _ranges(lengths, fewest, fewest_words if form == "text" else 0):
             below = bisect_right(lengths, longest or lengths[-1])
-            span = Cohort(
-                form, shortest, longest, 0, 0, min(shortest, lengths[below - fewest]), tag
-            )
+            span = Cohort(form, shortest, longest, 0, 0, min(shortest, lengths[below - fewest]))
             cohorts += _by_list(span, sorted(e.listed for e in shapes if span.rests_on(e)), fewest)
     most = max(each.cases for each in cohorts)
     main = next(each for each in cohorts if 2 * each.cases >= most)

@@ -414,7 +414,7 @@ class EpochRule(CohortRule):
         """With no `cohort`, it is for a question as long as the main cohort's."""
         if cohort is None:
             main, listed = self.cohorts[0], 0 if self._conditions else candidates
-            shape = Shape(main.form, main.shortest, listed, main.tag)
+            shape = Shape(main.form, main.shortest, listed)
             cohort = nearest_place(shape, self.cohorts) if self._others else 0
         return CohortRule.decide(self.at(cohort), replies, candidates)
 

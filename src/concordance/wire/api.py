@@ -239,9 +239,6 @@ class Answer(Struct, omit_defaults=True):
     unusual: bool = field(default_factory=_always_sent_false)
     # It was drawn at random, and the hubs want its diagnosis confirmed.
     sampled: bool = field(default_factory=_always_sent_false)
-    wording: str | None = (
-        None  # the tag, such as `[cds2d30]`, that all the epoch's cases start with
-    )
     # Only if asked to be brief. Nothing in these is ruled out, though not all of it is listed.
     whole_strata: tuple[str, ...] = ()
     whole_catalogue: bool = False
@@ -269,7 +266,6 @@ class Leads(Struct, kw_only=True):
     muted: list[str]
     unusual: bool = False  # these are as in an `Answer`
     sampled: bool = False
-    wording: str | None = None
     trace: Trace | None = None
     reading: list[Finding] = []
     unread: list[str] = []

@@ -1,6 +1,5 @@
 """A *cohort* is the questions that share cutoffs. epoch/cohorts.py says how cohorts are formed."""
 
-import re
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
@@ -16,10 +15,6 @@ UNITS: dict[Form, str] = {
     "codes": "bare codes",
 }
 
-# A program that makes its own findings puts a tag before their text. Its questions are unlike any
-# that people make, so the tag is part of their form.
-TAG = re.compile(r"\[[a-z][a-z0-9]{2,30}\](?= )")
-
 
 class Shape(NamedTuple):
     """All that decides a question's cohort. No node has a say in it."""
@@ -27,7 +22,6 @@ class Shape(NamedTuple):
     form: Form
     length: int  # in words, or else in findings
     listed: int  # its candidates. An open epoch's questions have none.
-    tag: str = ""
 
 
 class Cohort(Struct, frozen=True):
@@ -39,7 +33,6 @@ class Cohort(Struct, frozen=True):
     longest_list: int  # 0 in an open epoch
     cases: int  # that set its cutoffs. Their lists have at least `longest_list` candidates.
     cases_from: int  # the least length of those. It is under `shortest` if its own are too few.
-    tag: str = ""  # of findings that a program made
 
     def takes(self, question: Shape) -> bool:
         """Whether its cases prove coverage for the question."""
@@ -50,16 +43,12 @@ class Cohort(Struct, frozen=True):
         return self._spans(case, self.cases_from) and case.listed >= self.longest_list
 
     def _spans(self, shape: Shape, least: int) -> bool:
-        return self.has_form_of(shape) and least <= shape.length <= (self.longest or shape.length)
-
-    def has_form_of(self, shape: Shape) -> bool:
-        """Whatever its lengths."""
-        return shape.form == self.form and shape.tag == self.tag
+        return shape.form == self.form and least <= shape.length <= (self.longest or shape.length)
 
     @property
     def lengths(self) -> str:
         """Such as "4 to 11 words"."""
-        unit = f"{self.tag} {UNITS[self.form]}".lstrip()
+        unit = UNITS[self.form]
         if self.longest is None:
             return f"{self.shortest} or more {unit}"
         return f"{self.shortest} to {self.longest} {unit}"
@@ -79,6 +68,6 @@ def nearest_place(question: Shape, cohorts: Sequence[Cohort]) -> int:
         longer_by = question.length - (each.longest or question.length)
         apart = max(each.shortest - question.length, longer_by, 0)
         spare = each.longest_list - question.listed
-        return not each.has_form_of(question), apart, spare < 0, abs(spare)
+        return each.form != question.form, apart, spare < 0, abs(spare)
 
     return min(range(len(cohorts)), key=distance)

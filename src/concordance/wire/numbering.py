@@ -8,6 +8,7 @@ import hashlib
 import struct
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from copy import copy
 from itertools import accumulate, chain, takewhile
 
 import msgspec
@@ -18,6 +19,7 @@ from concordance.wire.frames import Violation
 
 _MOST_BYTES = 128 << 10  # a node's first batch of an epoch waits behind this much
 _BYTES_BESIDE_A_TEXT = 3  # which also keeps the numbers within 16 bits
+_MOST_NUMBERS = 1 << 16
 
 
 class Numbering:
@@ -47,6 +49,24 @@ class Numbering:
             return b"".join(map(self._numbers.__getitem__, candidates))
         except KeyError:
             return None
+
+    def among(self, texts: list[str], first: int, digest: bytes) -> "Numbering":
+        """The same candidates, as part of a longer list in which they begin at `first`."""
+        joined = copy(self)
+        own = zip(range(first, _MOST_NUMBERS), self.texts, strict=False)
+        joined._numbers = {text: struct.pack("<H", number) for number, text in own}
+        joined.texts, joined.digest = texts, digest
+        return joined
+
+
+def together(numberings: Sequence[Numbering]) -> list[Numbering]:
+    """A link knows one list of texts, so several services' numberings each take a part of it."""
+    if len(numberings) < 2:
+        return list(numberings)
+    texts = [text for each in numberings for text in each.texts][:_MOST_NUMBERS]
+    digest = hashlib.sha256(b"".join(each.digest for each in numberings)).digest()
+    firsts = accumulate((len(each.texts) for each in numberings), initial=0)
+    return [each.among(texts, at, digest) for each, at in zip(numberings, firsts, strict=False)]
 
 
 def unpack(numbers: bytes, texts: Sequence[str]) -> list[str]:

@@ -55,9 +55,13 @@ def serve(
     key: Annotated[Path | None, typer.Option(metavar="PEM", exists=True)] = None,
     wait: Annotated[float, typer.Option(min=0.01, help="Seconds, for the EHR or the hubs.")] = 1.5,
     days: DaysOption = 30,
+    service: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Ask this one. Default: the one that `cds cases` names."),
+    ] = None,
     profile: ProfileOption = None,
 ) -> None:
-    """Serve the `patient-view` hook. It needs an open epoch, or a default list."""
+    """Serve the `patient-view` hook. Its service needs a catalogue or a default list."""
     import ssl
 
     from aiohttp import web
@@ -79,12 +83,12 @@ def serve(
             raise ConcordanceError(f"{certificate} and its --key are no pair in PEM") from None
     pem = read_text(authority) if authority else None
     trusted = _trusted(ehr, keys_url, url, pem, used_tokens) if ehr else None
-    client = AsyncClient.from_profile(profile)
+    client = AsyncClient.from_profile(profile, service)
     try:
-        service = make_app(client, origin or (), wait, days, sign_on, trusted, pem, accept_unproven)
+        served = make_app(client, origin or (), wait, days, sign_on, trusted, pem, accept_unproven)
     except (ssl.SSLError, TypeError):
         raise ConcordanceError(f"{authority} is no certificate in PEM") from None
-    web.run_app(service, host=host, port=port, ssl_context=tls, print=None)
+    web.run_app(served, host=host, port=port, ssl_context=tls, print=None)
 
 
 @cds_app.command()
@@ -96,7 +100,7 @@ def cases(charts: Path, days: DaysOption = 30) -> None:
 
     lines = read_text(charts).split("\n")
     try:
-        made, unasked, left_out = cases_in(lines, days)
+        made, unasked, left_out, service = cases_in(lines, days)
     except ConcordanceError as error:
         raise ConcordanceError(f"{charts}: {error}") from None
     for case in made:
@@ -106,6 +110,8 @@ def cases(charts: Path, days: DaysOption = 30) -> None:
         }
         say_json({**question, "answer": case.answer, "occurrence": case.occurrence})
     warn(f"{len(made):,} cases; charts with no recent finding: {unasked:,}")
+    if made:
+        warn(f"calibrate on them with `--service {service}`")
     if left_out:
         warn(f"findings left out, as later than their chart, personal or unclear: {left_out:,}")
 

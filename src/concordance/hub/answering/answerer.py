@@ -259,7 +259,6 @@ class Answerer:
             describe_not_excluded(epoch, choices, listing.not_excluded),
             epoch.record.budget,
             question.is_unusual,
-            wording=epoch.vocabulary.wording if epoch.vocabulary else None,
             whole_strata=listing.whole_strata,
             whole_catalogue=listing.whole_catalogue,
             guided=advice is not None,

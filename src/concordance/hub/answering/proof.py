@@ -22,7 +22,7 @@ def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = (
     if (place := place_of(shape, cohorts)) is not None:
         return _unpaid(epoch, place)
     unit = UNITS[shape.form]
-    if not (alike := [each for each in cohorts if each.has_form_of(shape)]):
+    if not (alike := [each for each in cohorts if each.form == shape.form]):
         if shape.form == "unread":
             return _UNREAD
         form = "typed questions" if shape.form == "text" else f"{unit} that are given in this way"
@@ -69,7 +69,6 @@ def as_leads(answer: Answer, why: str) -> Leads:
         muted=answer.muted,
         unusual=answer.unusual,
         sampled=answer.sampled,
-        wording=answer.wording,
         trace=answer.trace,
         reading=answer.reading,
         unread=answer.unread,

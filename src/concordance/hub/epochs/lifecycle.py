@@ -56,7 +56,7 @@ from concordance.hub.consensus.archive import RESTORE_JUMP, Epoch, WholeEpoch
 from concordance.hub.consensus.blobs import RETRY_S
 from concordance.hub.consensus.replication import UNDECIDED, Replication
 from concordance.hub.epochs.bridges import Bridges
-from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.epochs.prepared import PreparedEpoch, share_links
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
@@ -635,6 +635,8 @@ class Epochs:
             name: await self.tables.prepare(*each, *await self._bridges.load(each.record))
             for name, each in epoch.items()
         }
+        if len(prepared) > 1:
+            share_links(prepared.values())
         if entry in self._loaded:
             self._prepared[entry] = prepared
             self._replication.report_table(entry.number)

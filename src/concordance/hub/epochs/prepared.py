@@ -1,7 +1,7 @@
 """An epoch made ready to answer: its record, its rule and whom it asks."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from statistics import fmean
 from typing import NamedTuple
@@ -31,7 +31,7 @@ from concordance.wire.api import (
     NotExcluded,
 )
 from concordance.wire.cohorts import Cohort
-from concordance.wire.numbering import Numbering
+from concordance.wire.numbering import Numbering, together
 
 _CASES_LOOKED_AT = 500
 
@@ -118,6 +118,13 @@ class PreparedEpoch:
         pairs = zip(self.panel.names, replies, strict=True)
         excused = self.panel.suspended.union(self.summary.muted)
         return [name for name, reply in pairs if reply is None and name not in excused]
+
+
+def share_links(services: Iterable[PreparedEpoch]) -> None:
+    """Has one epoch's services number their candidates so that their questions can come mixed."""
+    numbered = [(each.panel, own) for each in services if (own := each.panel.numbering)]
+    for (panel, _), joined in zip(numbered, together([own for _, own in numbered]), strict=True):
+        panel.numbering = joined
 
 
 class EarlierRule(NamedTuple):

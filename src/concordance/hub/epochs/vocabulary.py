@@ -3,7 +3,6 @@
 It reads no reply, so no node can raise or hide the notice. journal/resemblance.md has the rivals.
 """
 
-import re
 import string
 from collections import Counter
 from collections.abc import Sequence
@@ -13,7 +12,6 @@ from concordance.reading.findings import as_scored_text
 _FEWEST_USERS = 5  # so that the notice gives away no word of one patient's case
 _FALSE_NOTICES = 0.01  # among questions that are drawn as at calibration
 _CHARACTERS_READ = 2_000
-_TAG = re.compile(r"\[[a-z][a-z0-9]{2,30}\](?= )")
 _NOT_IN_WORDS = (string.punctuation + string.digits).encode()
 _AS_SPACES = bytes.maketrans(_NOT_IN_WORDS, b" " * len(_NOT_IN_WORDS))
 
@@ -28,10 +26,6 @@ class Vocabulary:
         to_others = {word for word, count in users.items() if count > _FEWEST_USERS}
         shares = sorted(_share_in(to_others, question) for question in questions)
         self._least_share = shares[int(_FALSE_NOTICES * len(shares))]
-        # A program that words its own questions starts them with a tag, and so can tell whether
-        # the guarantee is for them. It is reported only if every case starts with the same one.
-        tags = {found and found[0] for found in map(_TAG.match, questions)}
-        self.wording = tags.pop() if len(tags) == 1 else None
 
     def is_unusual(self, question: str) -> bool:
         """Whether it has fewer familiar words, as a share, than 99% of the calibration's."""

@@ -219,7 +219,7 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
 
 
 def _own_rule(detail: EpochDetail) -> int:
-    summary = replace(detail.summary, number=0, parent=0, digest="", bridges=())
+    summary = replace(detail.summary, number=0, parent=0, digest="", bridges=(), last_change=0)
     return hash(msgspec.json.encode(replace(detail, summary=summary, others=[])))
 
 

@@ -73,12 +73,14 @@ class Rig:
         self.cluster.restart(*names, lie=lie, wait=False)
         self.cluster.wait_ready(*names)
 
-    def calibrate(self, hub: str, request: CalibrationRequest) -> Calibrated:
+    def calibrate(
+        self, hub: str, request: CalibrationRequest, service: str | None = None
+    ) -> Calibrated:
         """Calibrates through one hub, and records the outcome. A refusal is not raised."""
         started_s = time.monotonic()
         try:
             with client_of(self.cluster, hub) as client:
-                report = client.calibrate(request)
+                report = client.calibrate(request, service=service)
             result = Calibrated(hub, started_s, time.monotonic(), report.outcome, report.epoch)
         except (Refusal, Unreachable) as failure:
             result = Calibrated(hub, started_s, time.monotonic(), failure.code, None, str(failure))

@@ -2,18 +2,20 @@
 
 import asyncio
 import urllib.request
+from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http.client import HTTPException
 
 import msgspec
 
 from concordance.client.profile import Profile
-from concordance.epoch.codec import decode_calibration, decode_record
+from concordance.epoch.codec import decode_calibration, decode_records
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.merge.levels import FULL_REACH, reply_of
 from concordance.reading.findings import as_text
-from concordance.wire.api import Status
+from concordance.wire.api import DEFAULT_SERVICE, Status, path_in
+from concordance.wire.catalogue import Catalogue
 
 _TIMEOUT_S = 3.0
 _EPOCHS_KEPT = 3
@@ -22,11 +24,20 @@ _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 @dataclass(frozen=True)
 class SeenEpoch:
-    """An epoch as a liar has read it from a hub."""
+    """A service in an epoch, as a liar has read it from a hub."""
 
     record: EpochRecord
     calibration: Calibration
     said: dict[tuple[str, tuple[str, ...]], bytes | None]  # this node's replies at calibration
+    others: tuple["SeenEpoch", ...] = ()  # the epoch's other services, if this is the first
+
+    def said_to(
+        self, question: str, listed: Sequence[str], catalogue: Catalogue | None
+    ) -> bytes | None:
+        """This node's reply at the calibration of whichever service has such a case."""
+        alike = (each for each in (self, *self.others) if each.calibration.catalogue == catalogue)
+        replies = (each.said.get((question, tuple(listed))) for each in alike)
+        return next((each for each in replies if each is not None), None)
 
 
 class EpochReader:
@@ -39,6 +50,7 @@ class EpochReader:
         self._epochs: dict[int, SeenEpoch] = {}
         self.active: SeenEpoch | None = None
         self.missing: frozenset[str] = frozenset()
+        self._first = DEFAULT_SERVICE
 
     @property
     def number(self) -> int:
@@ -52,6 +64,7 @@ class EpochReader:
             status = msgspec.json.decode(body, type=Status)
             self.missing = frozenset(node.name for node in status.nodes if node.missing)
             if status.epoch and status.epoch.number > self.number:
+                self._first = status.epoch.service
                 self.active = await self.epoch(hub, status.epoch.number) or self.active
 
     async def epoch(self, hub: int, number: int) -> SeenEpoch | None:
@@ -59,22 +72,34 @@ class EpochReader:
         if number not in self._epochs:
             async with self._fetching[hub]:
                 if number not in self._epochs:
-                    await self._learn(f"{self._profile.hubs[hub]}/v1/epochs/{number}")
+                    await self._learn(self._profile.hubs[hub], number)
         return self._epochs.get(number)
 
-    async def _learn(self, address: str) -> None:
+    async def _learn(self, hub: str, number: int) -> None:
         with suppress(OSError, HTTPException):
-            epoch = await asyncio.to_thread(self._fetch, address, list(self._epochs.values()))
+            epoch = await asyncio.to_thread(self._fetch, hub, number, list(self._epochs.values()))
             self._epochs[epoch.record.number] = epoch
             if len(self._epochs) > _EPOCHS_KEPT:
                 del self._epochs[next(iter(self._epochs))]
 
-    def _fetch(self, address: str, known: list[SeenEpoch]) -> SeenEpoch:
-        record = decode_record(self._get(f"{address}/record"))
-        for epoch in known:
-            if epoch.record.calibration_digest == record.calibration_digest:
-                return SeenEpoch(record, epoch.calibration, epoch.said)
-        calibration = decode_calibration(self._get(f"{address}/calibration"))
+    def _fetch(self, hub: str, number: int, known: list[SeenEpoch]) -> SeenEpoch:
+        held = {e.record.calibration_digest: e for epoch in known for e in (epoch, *epoch.others)}
+        first, *others = (
+            self._service(hub, each, held.get(each.calibration_digest))
+            for each in decode_records(self._get(f"{hub}{self._path(number)}/record")).values()
+        )
+        return replace(first, others=tuple(others))
+
+    def _path(self, number: int, service: str = "") -> str:
+        """With no service, that of the first. A hub of 0.6.0 knows no service's path."""
+        service = service or self._first
+        return path_in(None if service == DEFAULT_SERVICE else service, f"/v1/epochs/{number}")
+
+    def _service(self, hub: str, record: EpochRecord, same: SeenEpoch | None) -> SeenEpoch:
+        if same:
+            return SeenEpoch(record, same.calibration, same.said)
+        path = self._path(record.number, record.service)
+        calibration = decode_calibration(self._get(f"{hub}{path}/calibration"))
         said = {
             (as_text(each.asked.question), each.asked.candidates): _reply(each, index)
             for index, member in enumerate(record.members)

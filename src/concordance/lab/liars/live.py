@@ -125,7 +125,7 @@ class Liar(Node):
     async def _repeat(self, job: Job, hub: int) -> None:
         """Says what this node said at calibration, whether or not it was a liar then."""
         epoch = await self._epochs.epoch(hub, -job.epoch)
-        said = epoch.said.get((job.question, tuple(job.candidates))) if epoch else None
+        said = epoch.said_to(job.question, job.candidates, job.catalogue) if epoch else None
         if said is None:
             super().handle(job)
         else:

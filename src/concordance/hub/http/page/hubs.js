@@ -42,6 +42,7 @@ async function fetchOwnReply(url, request, ids) {
 
 // One signed-in user's way to the hubs. A failure is a reply with a `code`, and is never thrown.
 export class Hubs {
+  service = ""; // the one to ask. With none, paths name none, as hubs with a single service allow.
   #token;
   #urls; // the one that last answered comes first
   #highestEpoch = 0;
@@ -55,6 +56,11 @@ export class Hubs {
     this.#urls = [...new Set([new URL(".", location).href, ...others])];
   }
 
+  // A path such as "status", in the chosen service.
+  pathOf(name) {
+    return this.service ? `v1/services/${this.service}/${name}` : `v1/${name}`;
+  }
+
   // With `insists`, it waits for as long as that is true and the token is over its rate.
   get(path, insists) {
     return this.#withinRate(() => this.#race(path, undefined, 0), insists);
@@ -62,11 +68,11 @@ export class Hubs {
 
   // It stops trying further hubs once `isWanted()` is false. Calls with one `id` are sampled as one.
   ask(request, deadlineMs, isWanted, id) {
-    return this.#inNewestEpoch("v1/answers", request, deadlineMs, isWanted, id);
+    return this.#inNewestEpoch(this.pathOf("answers"), request, deadlineMs, isWanted, id);
   }
 
   reasons(request, deadlineMs, isWanted) {
-    return this.#inNewestEpoch("v1/reasons", request, ROUNDS_OF_REASONS * deadlineMs, isWanted);
+    return this.#inNewestEpoch(this.pathOf("reasons"), request, ROUNDS_OF_REASONS * deadlineMs, isWanted);
   }
 
   #inNewestEpoch(path, request, deadlineMs, isWanted, id = randomId()) {
@@ -169,7 +175,7 @@ export class Hubs {
       const reply = await response.json();
       const waitMs = 1_000 * response.headers.get("Retry-After");
       if (!response.ok) return reply.code ? { ...reply, waitMs } : { code: "unreachable" };
-      return /\/v1\/(answers|reasons)$/.test(url) ? this.#inOrder(reply) : reply;
+      return /\/(answers|reasons)$/.test(url) ? this.#inOrder(reply) : reply;
     } catch {
       return { code: "unreachable" };
     } finally {

@@ -30,20 +30,47 @@ const listedIn = (epoch) => epoch && (epoch.catalogue_digest ?? epoch.default_ca
 
 // Takes up a hub's status, and its catalogue if that is new. Resolves to a refusal, or to null.
 async function refresh(through) {
-  const fresh = await through.get("v1/status");
+  const asked = through.service;
+  const fresh = await through.get(through.pathOf("status"));
+  if (through.service !== asked) return null;
   if (fresh.code) return fresh;
+  // The status of several services holds the alerts of them all, so one must be named.
+  const { services = [] } = fresh;
+  const isAlone = !asked && services.join() === "default";
+  if (services.length && !isAlone && !services.includes(asked)) {
+    through.service = services[0];
+    return refresh(through);
+  }
   if (!fresh.epoch) return { code: "not_calibrated" };
   const { epoch } = fresh;
   const isNew = listedIn(epoch) !== listedIn(status?.epoch);
   let conditions = epoch.default_candidates.map((text) => ({ text }));
-  const isSignedIn = () => through === hubs;
-  if (isNew && epoch.conditions) conditions = await through.get("v1/catalogue", isSignedIn);
+  const isSignedIn = () => through === hubs && through.service === asked;
+  if (isNew && epoch.conditions) conditions = await through.get(through.pathOf("catalogue"), isSignedIn);
   if (conditions.code) return conditions;
   if (!isSignedIn() || epoch.number < status?.epoch.number) return null;
   if (isNew || !epoch.conditions) list.follow(epoch, conditions, isNew);
   status = fresh;
+  offerServices(services, epoch.service);
   show("fewest-words", epoch.fewest_words ? `Write ${number(epoch.fewest_words)} words or more.` : "");
   return null;
+}
+
+// The one in use is the field's default, so that clearing the form keeps it.
+function offerServices(names, chosen) {
+  const options = names.map((name) => new Option(name, name, name === chosen, name === chosen));
+  const shown = [...byId("service").options].map((each) => [each.value, each.defaultSelected]);
+  if (`${shown}` !== `${names.map((name) => [name, name === chosen])}`) byId("service").replaceChildren(...options);
+  byId("service-field").hidden = names.length < 2;
+}
+
+async function chooseService() {
+  const through = hubs;
+  through.service = byId("service").value;
+  forgetTurn();
+  closeForm();
+  const refusal = await refresh(through);
+  if (refusal?.code === "unauthorized" && through === hubs) askForToken(refusal);
 }
 
 // Signing in and out.
@@ -205,15 +232,23 @@ function objection(question) {
 
 // Resolves to an answer, to leads, or to a refusal that has a `code` or its own `words`.
 async function ask(mine, isWanted) {
-  const [through, assumed] = [hubs, status.epoch];
+  const through = hubs;
+  if (through.service && through.service !== status.epoch.service) {
+    const refusal = await refresh(through);
+    if (refusal || !isWanted()) return refusal ?? { code: "unreachable" };
+  }
+  const assumed = status.epoch;
   const words = objection(mine.question);
   const request = { ...askedIn(mine), candidates: candidates(), details: true, accept_unproven: mine.acceptsLeads };
   const reply = words ? { words } : await through.ask(request, assumed.deadline_ms, isWanted, mine.id);
-  if (reply.code && !["invalid_request", "not_proven"].includes(reply.code)) return reply;
+  if (reply.code && !["invalid_request", "not_proven", "not_found"].includes(reply.code)) return reply;
   // The status brings the hub's alerts, and shows whether a calibration changed what a list means.
   const refusal = await refresh(through);
   if (!isWanted()) return reply;
   const { epoch } = status;
+  if (epoch.service !== assumed.service) {
+    return { words: `The service ${assumed.service} has ended. Choose another, and ask again.` };
+  }
   if (listedIn(epoch) !== listedIn(assumed) || epoch.longest_list !== assumed.longest_list) {
     return ask(mine, isWanted);
   }
@@ -251,6 +286,7 @@ byId("sign-in").addEventListener("submit", (event) => {
   signIn(byId("token").value.trim());
 });
 byId("sign-out").addEventListener("click", signOut);
+byId("service").addEventListener("change", chooseService);
 byId("form").addEventListener("submit", submit);
 byId("question").addEventListener("input", () => (forgetTurn(), closeForm()));
 byId("question").addEventListener("keydown", (event) => {

@@ -222,13 +222,7 @@ function cautions(answer, { alerts }) {
     "Many of its words are rare or absent in the cases that the service was checked on, and " +
       "the hospitals' records may hold nothing like it.",
   );
-  const reworded =
-    answer.wording &&
-    caution(
-      "The service was checked only on questions that a program worded, and not on typed ones. " +
-        "So this set may miss the right answer more often than is stated below.",
-    );
-  return [reworded, answer.unusual && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
+  return [answer.unusual && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
 }
 
 function narrowing(listed, chosen, hidden) {

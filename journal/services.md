@@ -1,0 +1,3 @@
+# Services: several records under one number
+
+To be written.
