@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import itertools
 import time
+from copy import copy
 from functools import partial
 from types import SimpleNamespace
 
@@ -340,6 +341,40 @@ async def test_tokens_share_slow_scorers_and_many_tokens_cannot_swamp_them(bench
         others = [bench.ask(token=token) for token in tokens * 20]
         assert least <= await admitted(others) <= most
         assert await admitted(greedy) <= 50
+
+
+def in_service(bench, name):
+    """Adds a service with the same settings, and gives the way to ask it."""
+    epoch = copy(bench.epoch)
+    epoch.panel = dataclasses.replace(epoch.panel, service=name)
+    bench.epochs.current = lambda _, service: bench.served[service]
+    bench.epochs.answering = lambda _, service: bench.served[service]
+    bench.served = getattr(bench, "served", {}) | {name: epoch}
+
+    def ask():
+        question = Question(AskRequest("why", ["x", "y"]), "ward", service=name)
+        return asyncio.ensure_future(bench.answering.answer(question))
+
+    return ask
+
+
+@scenario
+async def test_a_token_that_floods_one_service_keeps_its_share_of_another(bench):
+    for node in await with_timed_links(bench, deadline_ms=60_000):
+        node.capacity = Capacity(0, 8, 6_000_000)
+    flooded, calm = in_service(bench, "default"), in_service(bench, "drugs")
+    await flooded()
+    flood, others = [flooded() for _ in range(100)], [calm() for _ in range(10)]
+    assert await admitted(others) == 10
+    assert await admitted(flood) <= 50
+
+
+@scenario
+async def test_a_quick_services_timers_pass_over_no_node_in_a_slow_one(bench):
+    *_, last = await with_timed_links(bench, deadline_ms=24_000)
+    slow, last.stalled = in_service(bench, "documents"), []
+    asyncio.get_running_loop().call_later(2.2, last.resume)  # a new service allows 3 s
+    assert (await slow()).missing == []
 
 
 @scenario

@@ -184,7 +184,7 @@ def test_spellings_of_one_candidate_do_not_split_its_support(shared_cluster):
 def test_every_documented_operation_exists_and_checks_its_role(shared_cluster):
     assert call(shared_cluster, path="/openapi.json")[2] == json.loads(json.dumps(document()))
     for template, operations in document()["paths"].items():
-        path = template.format(name="x", number=1, serial="1", answer_id="x")
+        path = template.format(name="x", number=1, serial="1", answer_id="x", service="default")
         for method, operation in operations.items():
             status = call(shared_cluster, None, path, "unknown", method.upper())[0]
             assert status == (200 if operation.get("security") == [] else 401), (method, path)
@@ -195,7 +195,7 @@ def test_every_documented_operation_exists_and_checks_its_role(shared_cluster):
 def test_the_askers_document_has_just_what_an_ask_token_can_call(shared_cluster):
     own = call(shared_cluster, path="/openapi.json?role=ask")[2]
     for template, operations in document()["paths"].items():
-        path = template.format(name="x", number=1, serial="1", answer_id="x")
+        path = template.format(name="x", number=1, serial="1", answer_id="x", service="default")
         for method in (each for each in operations if "x-role" in operations[each]):
             status = call(shared_cluster, None, path, None, method.upper())[0]
             lacks_role = status == 403
@@ -223,7 +223,7 @@ def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path
     if calibrated:
         calibrate(cluster)
         # With stored questions, a valid request for the lowest rate would run for over an hour.
-        command += ["--exclude-operation-id", "calibrate"]
+        command += ["--exclude-operation-id-regex", "^calibrate"]
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
 

@@ -220,6 +220,7 @@ def test_the_last_few_of_a_flood_do_not_wait_for_long_either():
 
 def routes_knowing(token):
     routes = mock.Mock(_metrics=mock.MagicMock())
+    routes._hub.epochs.served = ["default", "drugs"]
     routes._hub.tokens.peek.return_value = routes._hub.tokens.check.return_value = token
     if token is None:
         routes._hub.tokens.check.side_effect = HubRefusal("unauthorized", "no")
@@ -251,6 +252,8 @@ def test_only_an_ordinary_question_that_gets_no_turn_is_put_down_to_load(path, l
     [
         (TokenEntry("ward", "ask", ""), "/metrics", "ward"),
         (TokenEntry("admin", "admin", ""), "/v1/answers", "admin"),
+        (TokenEntry("admin", "admin", ""), "/v1/services/drugs/answers", "admin in drugs"),
+        (TokenEntry("ward", "ask", ""), "/v1/services/made-up/answers", "ward"),
         (TokenEntry("admin", "admin", ""), "/v1/tokens", None),
         (None, "/v1/tokens", "10.0.0.1"),
     ],

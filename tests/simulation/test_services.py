@@ -1,8 +1,10 @@
 """Several services in one consortium: what one does leaves the others' sets as they were."""
 
+import codecs
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.request import Request, urlopen
 
 import pytest
 from msgspec.structs import replace
@@ -191,6 +193,28 @@ def test_answers_are_recorded_explained_sampled_and_confirmed_in_their_own_servi
         live = client.status(service="few").live_coverage
         assert live.sampled == live.confirmed == drawn
         assert client.status().live_coverage is None
+
+
+def test_each_service_has_its_own_alerts_and_metrics(consortium):
+    add_lists(consortium)
+    with consortium.client("hub-1") as client:
+        for case in with_lists(consortium, "heldout")[:30]:
+            client.ask(
+                codecs.encode(case.question.lower(), "rot13"), case.candidates, service="lists"
+            )
+        client.ask(consortium.history.questions[0].question)
+        [alert] = client.status().alerts
+        assert alert.startswith("questions_unusual: in the service lists, ")
+        assert not client.status(service="default").alerts
+    headers = {"Authorization": f"Bearer {consortium.cluster.token}"}
+    with urlopen(Request(f"{consortium.cluster.urls['hub-1']}/metrics", headers=headers)) as reply:
+        lines = reply.read().decode().splitlines()
+    assert {
+        'concordance_alert{kind="questions_unusual",service="lists"} 1.0',
+        'concordance_alert{kind="questions_unusual"} 0.0',
+        'concordance_set_size_count{service="lists"} 30.0',
+        "concordance_set_size_count 1.0",
+    } <= set(lines)
 
 
 def test_a_token_may_be_limited_to_some_services(consortium):

@@ -78,6 +78,7 @@ class PreparedEpoch:
             votes_that_fill=rule.table.votes_that_fill,
             suspended=frozenset(record.suspended),
             has_reserve=bool(record.reserve),
+            service=record.service,
         )
         # The fewest honest nodes whose support can count, times the support that each has.
         self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)

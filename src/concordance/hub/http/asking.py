@@ -21,6 +21,7 @@ from concordance.hub.http.parsing import Head
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.callers.tokens import require_admin
+from concordance.hub.nodes.callers import holder_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import (
     DEFAULT_SERVICE,
@@ -46,7 +47,8 @@ class Asking:
         answerer, service = self._hub.answerer, service_in(request)
         is_short = (request.head.length or 0) <= ORDINARY_BODY_BYTES
         try:
-            answerer.admission.check(account_of(caller.name), started_s, may_be_cheap=is_short)
+            holder = holder_of(account_of(caller.name), service)
+            answerer.admission.check(holder, started_s, may_be_cheap=is_short)
         except HubRefusal:
             self.note_unread(request.head, caller, service)
             raise

@@ -176,7 +176,11 @@ class Operating:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep
         epochs, seen = self._hub.epochs, seen_by(request)
-        names = [service_in(request)] if request.path_params else await epochs.services_ever()
+        names = await epochs.services_ever()
+        if request.path_params:
+            if (name := service_in(request)) not in names:
+                raise HubRefusal("not_found", f"no service was ever named {name}")
+            names = [name]
         firsts = {name: await epochs.first_to_keep(keep, name) for name in names}
         for name, served in epochs.served.items() if seen is not None else ():
             if name in firsts:

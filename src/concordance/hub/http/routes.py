@@ -33,6 +33,7 @@ from concordance.hub.http.parsing import Head
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.reasoning import Reasoning
 from concordance.hub.ledger.callers.tokens import require_service
+from concordance.hub.nodes.callers import holder_of
 from concordance.hub.refusal import HubRefusal, overloaded, too_costly
 from concordance.wire.api import DEFAULT_SERVICE, SERVICE_PATTERN, Need, account_of, path_in
 
@@ -118,7 +119,7 @@ class Routes:
         ]
 
     def payer(self, head: Head, address: str) -> str | None:
-        """The token's name, or the address for a token that has yet to be verified.
+        """The token's line for the service, or the address for a token that has yet to be verified.
 
         An operator's action never waits. A request with no token has waited to be read.
         """
@@ -126,7 +127,9 @@ class Routes:
             return None
         if (token := self._hub.tokens.peek(shown)) is None:
             return address
-        return None if token.role == "admin" and not _service_asked(head) else token.name
+        if (service := _service_asked(head)) is None:
+            return None if token.role == "admin" else token.name
+        return holder_of(token.name, service) if service in self._hub.epochs.served else token.name
 
     def shed(self, head: Head, caller: Caller) -> Response:
         """An ordinary question is costly only to a hub that struggles, so it gets `overloaded`."""

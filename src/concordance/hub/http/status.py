@@ -11,6 +11,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
+from concordance.hub.nodes.outcome import Panel
 from concordance.version import __version__
 from concordance.wire.api import DEFAULT_SERVICE, NodeStatus, ReplicaStatus, Status
 from concordance.wire.tls import EXPIRY_WARNING_DAYS
@@ -124,7 +125,7 @@ def alerts_of(hub: Parts, status: Status) -> dict[str, str | None]:
         "disk_stalled": (cause := disk.stalled()) and f"{status.hub} does not vote, since {cause}",
         "disk_slow": (write_s := disk.slowness.excess_s(time.monotonic()))
         and f"a write takes {status.hub} {1000 * write_s:.0f} ms",
-        "links_slow": epoch and _slow_links(hub, status.hub, epoch.panel.deadline_s / 2),
+        "links_slow": epoch and _slow_links(hub, status.hub, epoch.panel),
         "disk_low": f"{status.hub} has {free_bytes / 2**30:.1f} GiB free"
         if status.disk_free_bytes is not None and free_bytes < _LOW_DISK_BYTES
         else audit and audit.forecast.alert,
@@ -155,8 +156,9 @@ def _no_majority(hub: Parts) -> str | None:
     )
 
 
-def _slow_links(hub: Parts, name: str, limit_s: float) -> str:
-    waits_s = {node: each for node, each in hub.answerer.usual_waits_s().items() if each > limit_s}
+def _slow_links(hub: Parts, name: str, panel: Panel) -> str:
+    usual_s = hub.answerer.usual_waits_s(panel.service)
+    waits_s = {node: each for node, each in usual_s.items() if each > panel.deadline_s / 2}
     if hub.audit and (copy_s := hub.audit.disks.copies.slowness.excess_s(time.monotonic())):
         waits_s["another hub's disk"] = copy_s
     listed = ", ".join(f"{1000 * each:.0f} ms for {other}" for other, each in waits_s.items())

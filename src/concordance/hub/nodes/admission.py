@@ -22,6 +22,7 @@ from collections import Counter, OrderedDict
 from collections.abc import Container, Sequence
 
 from concordance.hub.nodes.batch import Release
+from concordance.hub.nodes.callers import holder_of
 from concordance.hub.nodes.inflight import InflightLimit, Stay
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.relief import Relief, Report
@@ -138,16 +139,17 @@ class Admission:
     ) -> Stay:
         """Lets a question in, or raises `overloaded`. One that is asked `again` always goes."""
         places = self._places_for(panel, question, unnumbered)
+        holder = holder_of(token, panel.service)
         if not again:
             if self._room_is_stale:
                 self._room, self._room_is_stale = self._estimate_room(panel, now_s), False
-            self.check(token, now_s, places)
+            self.check(holder, now_s, places)
             self.admitted += 1
             if self._room and not self._room.take(now_s):
                 self._room.add(-1)  # a debt, which is paid before there is room again
         stay = self._limit.enter(places, token)
-        stay.weight = max(places, self._least_weight)
-        self._shares.add(token, stay.weight)
+        stay.holder, stay.weight = holder, max(places, self._least_weight)
+        self._shares.add(holder, stay.weight)
         return stay
 
     def release(
@@ -168,7 +170,7 @@ class Admission:
         """If the question lagged, its token gets its share back."""
         if self._lagging.pop(stay, None) is not None:
             self._lagging_places -= stay.places
-            self._shares.add(stay.token, -stay.weight)
+            self._shares.add(stay.holder, -stay.weight)
 
     def note_round_trip(self, names: Sequence[str], took_s: float) -> None:
         """These nodes' responses came this long after they were asked for."""

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from concordance.hub.nodes.links import NodeLinks
+from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.messages import Callers
 from concordance.wire.sealed_names import seal
 
@@ -24,6 +25,11 @@ _DEADLINES_IN_A_PERIOD = 4  # as one begins, a caller that fills a node's queue 
 _BATCH_AWAITED_S = 0.25
 _SHARE_NUMBERS = (1 << 31) - 1
 _TOKENS_RECALLED = 256
+
+
+def holder_of(token: str, service: str) -> str:
+    """A token has a share in each service, so that its flood of one spares its other questions."""
+    return token if service == DEFAULT_SERVICE or token == SPOT_CHECK else f"{token} in {service}"
 
 
 @dataclass(slots=True)

@@ -7,6 +7,7 @@ import asyncio
 import itertools
 import time
 from array import array
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -92,7 +93,8 @@ class Fanout:
         self.after_settled: Callable[[], object] = tuple  # once the askers have their outcomes
         self._links, self._pump = links, pump
         self._loop = asyncio.get_running_loop()
-        self._timers = ReplyTimers()
+        # By service, or a quick one's timers would have a slow one pass over sound nodes.
+        self._timers = defaultdict[str, ReplyTimers](ReplyTimers)
         self._batching = Batching()
         self._callers = CallerNames(links, self._loop)
         self._ids, self._numbers = itertools.count(1), itertools.count(1)
@@ -140,9 +142,11 @@ class Fanout:
         asking = _Asking(asked, panel.choices(candidates), settled, stay, on_closed)
         behind: tuple[str, ...] = ()
         if stay:
-            asked.share = self._callers.share_of(stay.token, panel.deadline_s)
+            asked.share = self._callers.share_of(stay.holder, panel.deadline_s)
         if stay and panel.slack:  # with none, the budget has no room for it
-            behind = self.admission.relief.nodes_for(stay.token, time.monotonic(), panel.deadline_s)
+            behind = self.admission.relief.nodes_for(
+                stay.holder, time.monotonic(), panel.deadline_s
+            )
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
         listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
         self._unsent_bytes += _MOST_BYTES_EACH * (len(text) + listed + _BESIDE_A_QUESTION)
@@ -173,9 +177,9 @@ class Fanout:
 
         return Aside(asking.settled, replies)
 
-    def usual_waits_s(self) -> dict[str, float]:
-        """How long each linked node has lately taken over live questions."""
-        return self._timers.usual_waits_s()
+    def usual_waits_s(self, service: str) -> dict[str, float]:
+        """How long each linked node has lately taken over the service's live questions."""
+        return self._timers[service].usual_waits_s()
 
     def _send_when_due(self) -> None:
         self._send_is_due = False
@@ -204,7 +208,7 @@ class Fanout:
             for name in [name for name in behind if name in links][:most]:
                 states[panel.seats[name]] = NodeState.RELIEVED
             sizes = {id: each.candidates for id, each in questions.items()}
-            batch = Batch(panel, sizes, states, self._timers, is_proven=is_proven)
+            batch = Batch(panel, sizes, states, self._timers[panel.service], is_proven=is_proven)
             admitted_before = self.admission.admitted - (len(questions) if panel.epoch > 0 else 0)
             number, stop_id = next(self._numbers), asked[-1].question.id + 1
             flight = _Flight(number, batch, links, questions, stop_id, admitted_before)
@@ -269,7 +273,8 @@ class Fanout:
             self._handle(flight, AtWork(name, report.capacity), now_s)
 
     def _lose(self, name: str) -> None:
-        self._timers.forget(name)
+        for timers in self._timers.values():
+            timers.forget(name)
         self.admission.forget(name)
         for flight in list(self._by_number.values()):
             self._handle(flight, Dropped(name, NodeState.LOST), time.monotonic())
@@ -330,9 +335,10 @@ class Fanout:
     def _note_woke(self, flight: _Flight, moment: int, now_s: float) -> None:
         if moment != flight.moment:
             return
-        overdue = len(self._timers.overdue)
+        timers = self._timers[flight.batch.panel.service]
+        overdue = len(timers.overdue)
         self._handle(flight, Moment.WOKE, now_s)
-        if len(self._timers.overdue) > overdue:
+        if len(timers.overdue) > overdue:
             for later in [each for each in self._by_number.values() if each.number > flight.number]:
                 self._handle(later, Moment.GAVE_UP, time.monotonic())
 

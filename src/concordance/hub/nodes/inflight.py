@@ -27,7 +27,8 @@ class Stay:
 
     places: int
     token: str = ""
-    weight: int = 0  # in its token's share
+    holder: str = ""  # whose share it counts against: see `holder_of`
+    weight: int = 0  # in that share
 
 
 class InflightLimit:

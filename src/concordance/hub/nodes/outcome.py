@@ -13,6 +13,7 @@ from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
 from concordance.reading.findings import as_text
 from concordance.reading.questions import BY_NODES, READER, Read, packed, read_question
+from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
 
@@ -40,6 +41,7 @@ class Panel:
     votes_that_fill: int = 0  # so many whole ones put every candidate in the set
     suspended: frozenset[str] = frozenset()  # they are `muted` too, and are never asked
     has_reserve: bool = False  # so a node that is still proving itself is asked
+    service: str = DEFAULT_SERVICE  # of live questions
     seats: dict[str, int] = field(init=False)
 
     def __post_init__(self) -> None:

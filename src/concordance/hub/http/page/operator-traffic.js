@@ -2,6 +2,7 @@
 
 const WINDOW_MS = 60_000;
 const COUNTER = /^concordance_(answer_seconds_\w+|set_size_\w+|refusals_total)(?:\{\w+="(.*)"\})? (\S+)$/gm;
+const SERVICE = /,service="[^"]*"|\{service="[^"]*"\}/g; // all services count together
 // Those that a caller did not bring on itself.
 const REFUSALS = ["too_many_missing", "overloaded", "epoch_not_ready", "not_calibrated", "not_saved", "internal_error"];
 
@@ -11,8 +12,9 @@ export class Traffic {
 
   take(text) {
     const counts = {};
-    for (const [, name, label, value] of text.matchAll(COUNTER)) {
-      counts[label ? `${name} ${label}` : name] = Number(value);
+    for (const [, name, label, value] of text.replace(SERVICE, "").matchAll(COUNTER)) {
+      const key = label ? `${name} ${label}` : name;
+      counts[key] = (counts[key] ?? 0) + Number(value);
     }
     const atMs = performance.now();
     const hasRestarted = Object.entries(this.total).some(([name, count]) => counts[name] < count);
