@@ -1,3 +1,57 @@
 # Services: several records under one number
 
-To be written.
+## The problem
+
+An epoch had one calibration. So typed questions and charts could not both have the guarantee, a catalogue of drugs would
+have replaced the diagnoses, and four kinds of question needed four consortia.
+
+## The record
+
+| Option | Why not, or why |
+|---|---|
+| A line of epochs for each service | Ballots, pins, fences, roll calls and restores would all multiply, and P3 and P4 would need new proofs. |
+| A record with a shared part and a part for each service | The cleanest on paper. But some 70 files read a record, and each would have had to take two arguments. |
+| An epoch that names each service's last record by its digest | It is small, but a change of members must write several records at once, and pruning must follow the references. |
+| **Whole records, stored together** | Chosen. A record still means one rule, so the rule, the tables, muting and fitting know nothing of services. |
+
+The price of the last is that each record repeats the members, which is 3 KB at 40 hospitals. `fits_beside` checks at each save that
+they agree. The repeats turned out to be needed: a node that is down for one service's calibration has no fingerprint there,
+and must keep its row in the others. A single record is stored just as before, so release 0.6.0 still reads a muting.
+
+`ServiceEpochs` shows the line of epochs as one service sees it. A record's `changed_in` says when its service last changed, so a
+muting that was worked out for epoch 7 still applies after another service has made epoch 8.
+
+## Snapshots
+
+A node keeps one snapshot in use, so services must agree on its fingerprint. Letting each have its own would have needed no
+followers for a night's changes, but up to eight open snapshots at a node, and followers anyway for a change of members.
+
+The first design had every calibration take the newest snapshots, as it does with one service. Then `calibrate FILE --service B`
+would change A's sets whenever some hospital had indexed since the last night. So a calibration that brings cases keeps the
+snapshots that the other services use. It can't where a snapshot is barred for holding excluded patients, and then the others follow.
+
+A member that has spent its share of unattended tries in one service is passed over in all. Otherwise one liar that changed its
+fingerprint each night could make the service with the fewest cases hold back every night for good.
+
+## The service is in the answer's id
+
+Entries, summaries, Parquet segments, deposits, draws, confirmations and erasures all have the id. With `NAME~` before it, none of
+those seven formats changed, and a default answer's id is as it was.
+
+## What was shared by accident
+
+Each of these was one value where it had to be one for each service. None would have shown with questions to one service at a time.
+
+| What | With two services |
+|---|---|
+| The audit's open volume | Each change of catalogue began a volume and stored all its names again. |
+| The numbering of usual candidates | Each change of service sent up to 128 KB to every node. Now services take parts of one list. |
+| The nodes' reply timers | A quick service's timers had a slow one pass over sound nodes, which changed its sets. |
+| A token's share of the hub and the nodes | While it flooded one service, none of its 10 questions to another was let in. Now all 10 are. |
+| The epoch before which to prune | A service that was seldom calibrated would have kept another's removed cases on disk, or lost its own history. |
+
+## Wording tags
+
+A tag told charts from other findings within one epoch. The service's name now does that, and has the days in it, so that
+charts which are read in another way meet no service and claim nothing. An operator can calibrate a service on the wrong cases,
+which the tag prevented. That is as true of every other service.
