@@ -34,6 +34,11 @@ class PlayedNode:
 
     version, runs_0_6, responsive, close_reason = "1", False, True, None
 
+    def __setattr__(self, name, value):
+        super().__setattr__(name, value)
+        if name == "responsive":
+            self.links.board.changes += 1
+
     def __init__(self, links, name, support):
         self.links, self.peer, self.support = links, Identity(name, "node", 1, 0), support
         self.asked, self.stalled, self.intake, self.capacity = [], None, "taken", None

@@ -10,7 +10,7 @@ def timers_after(*waits_s):
     timers = ReplyTimers()
     for sent_s in range(100):
         for name, wait_s in zip(NAMES, (*waits_s, *waits_s[-1:] * 40), strict=False):
-            timers.receive([name], sent_s, sent_s + wait_s)
+            timers.receive({name: sent_s + wait_s}, sent_s)
     timers.refresh(PANEL, 200)
     return timers
 
@@ -30,8 +30,8 @@ def test_a_consortium_that_is_far_apart_is_not_taken_for_stalled():
 def test_a_stall_counts_once():
     timers = timers_after(0.001)
     for number in range(100, 300):
-        timers.receive(["n0"], 200 + number / 100, 204)
-    timers.receive(["n0"], 205, 205.002)
+        timers.receive({"n0": 204}, 200 + number / 100)
+    timers.receive({"n0": 205.002}, 205)
     timers.refresh(PANEL, 300)
     assert in_ms(timers, [0]) == [11]
 
@@ -40,6 +40,6 @@ def test_a_lossy_link_is_timed_by_the_replies_that_lost_nothing():
     timers = ReplyTimers()
     for sent_s in range(100):
         for name in NAMES:
-            timers.receive([name], sent_s, sent_s + (0.08 if sent_s % 6 else 0.19))
+            timers.receive({name: sent_s + (0.08 if sent_s % 6 else 0.19)}, sent_s)
     timers.refresh(PANEL, 200)
     assert in_ms(timers, [0]) == [90]

@@ -39,8 +39,8 @@ def play(panel, nodes):
     timers, events = ReplyTimers(), []
     for name, node in nodes.items():
         for sent_s, more in [(-4, node.jitter), (-3, 0), (-2, 0)] if node.jitter else ():
-            timers.receive([name], sent_s, sent_s + (node.usual + more) / 1000)
-        timers.receive([name], -1, node.usual / 1000 - 1)
+            timers.receive({name: sent_s + (node.usual + more) / 1000}, sent_s)
+        timers.receive({name: node.usual / 1000 - 1}, -1)
         response = Replies(1, True, [SUPPORT]) if node.scores else Decline(1, "failed")
         events += [(node.lost, Dropped(name, NodeState.LOST))]
         events += [(node.response, Responded(name, response))]
@@ -259,6 +259,6 @@ def test_far_nodes_are_asked_first_and_a_slow_spell_makes_no_node_far():
     for sent_s in range(100):
         slowness_s = 0.1 * (sent_s > 0)
         for name, took_s in zip(names, (0.002, 0.065, 0.001 + slowness_s, 0.035), strict=True):
-            timers.receive([name], sent_s, sent_s + took_s)
+            timers.receive({name: sent_s + took_s}, sent_s)
         batch = Batch(panel, {1: 1}, [NodeState.PENDING] * 4, timers)
         assert batch.handle(Moment.DUE, sent_s + 0.5).send == [*"bdac"]

@@ -1,6 +1,5 @@
 """The far ends of a pump's lines, which a test plays by hand over real TLS."""
 
-import _ssl
 import asyncio
 import socket
 import ssl
@@ -14,7 +13,7 @@ import uvloop
 from concordance.wire import _pump, certificates
 from concordance.wire.frames import frame
 from concordance.wire.pump import Pump
-from concordance.wire.stream import Listener, Session
+from concordance.wire.stream import Listener, Session, watch_sessions
 
 
 @cache
@@ -34,7 +33,7 @@ class Peer:
     """It also stands for its channel."""
 
     def __init__(self, pump):
-        if not _pump.watch(getattr(_ssl, "__file__", None)):
+        if not watch_sessions():
             pytest.skip("this Python hides its OpenSSL, so links stay on the loop")
         near, self.far = socket.socketpair()
         near.setblocking(False)

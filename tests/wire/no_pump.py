@@ -1,6 +1,7 @@
 """For a hub whose sockets or nodes are simulated, which no native thread could serve."""
 
 import asyncio
+import time
 from contextlib import nullcontext
 
 _READING_S = 0.001
@@ -12,7 +13,9 @@ class NoPump(nullcontext):
     def __init__(self, loop=None):
         super().__init__(self)
         self._loop = loop or asyncio.get_running_loop()
-        self.lines = {}
+        self._now_s = (
+            loop.time if loop else lambda: time.monotonic()
+        )  # which a test may patch later
 
     async def run(self):
         pass
@@ -20,8 +23,11 @@ class NoPump(nullcontext):
     def carry(self, stream, channel):
         pass
 
+    def addressee(self, channel, seat, fingerprint):
+        pass
+
     def when_sent(self, call):
-        self._loop.call_soon(call)
+        self._loop.call_soon(lambda: call(self._now_s()))
 
     def when_read(self, call):
         self._loop.call_later(_READING_S, call)

@@ -1,6 +1,8 @@
 """The pump's blocks, against Python's own decoder and check."""
 
 import asyncio
+import select
+import time
 from array import array
 from itertools import chain, groupby
 from random import Random
@@ -11,11 +13,13 @@ import pytest
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.outcome import Panel
 from concordance.merge.levels import fits, reply_of
-from concordance.wire.channel import DEAD_TICKS, WITH_HUB, WITH_NODE, Channel
+from concordance.wire.channel import DEAD_TICKS, QUIET_TICKS, WITH_HUB, WITH_NODE, Channel
 from concordance.wire.frames import FrameReader, frame
 from concordance.wire.messages import (
     MAX_NODE_FRAME_BYTES,
     PROTOCOL,
+    Callers,
+    Heartbeat,
     Hello,
     OrdersPin,
     Question,
@@ -34,7 +38,7 @@ SUPPORT = reply_of([(0, 8), (3, 9)])
 
 
 def ask(pump, peers, first_id, limits):
-    addressees = [(pump.lines[peer], seat, encode(f"n{seat}")) for seat, peer in enumerate(peers)]
+    addressees = [pump.addressee(peer, seat, f"n{seat}") for seat, peer in enumerate(peers)]
     pump.ask(BATCH, addressees, Owed(first_id, array("I", chain(*limits)), len(limits), 10, 0.4))
 
 
@@ -45,7 +49,7 @@ def payloads(data):
 def test_each_node_gets_the_batch_with_its_own_fingerprint_and_the_loop_gets_one_list():
     async def test(pump, connect):
         peers, groups = [connect() for _ in range(40)], []
-        pump.on_blocks = lambda *group: groups.append(group)
+        pump.on_blocks = groups.append
         ask(pump, peers, 300, [(4, 4)] * 2)
         await turn_of(pump)
         for seat, peer in enumerate(peers):
@@ -53,11 +57,41 @@ def test_each_node_gets_the_batch_with_its_own_fingerprint_and_the_loop_gets_one
             assert peer.read() == frame(encode([own]))
             peer.say(encode([Replies(300, True, [SUPPORT, reply_of([(1, seat)])])]))
         await turn_of(pump)
-        ((first_id, is_confirmed, seats, blocks),) = groups
+        ((first_id, is_confirmed, seats, blocks, _),) = groups
         assert (first_id, is_confirmed, sorted(seats)) == (300, True, [*range(40)])
         assert blocks == [[SUPPORT, reply_of([(1, seat)])] for seat in seats]
         assert not any(peer.heard or peer.overhead_bytes for peer in peers)
         assert [peers[0].tally(), peers[0].tally()] == [(2, 10, 0.4, 1, 21), None]
+
+    run(test)
+
+
+def test_a_line_that_has_just_closed_keeps_the_batch_from_no_other():
+    async def test(pump, connect):
+        peers = gone, sound = connect(), connect()
+        addressees = [pump.addressee(peer, 0, "") for peer in peers]
+        gone.end()
+        for some in addressees[:1], addressees:
+            pump.ask(BATCH, some, Owed(1, array("I", [4, 4]), 1, 10, 0.4))
+        await turn_of(pump)
+        assert (gone.read(), sound.read()) == (b"", frame(encode([BATCH])))
+
+    run(test)
+
+
+def test_a_block_is_timed_by_its_coming_and_not_by_a_busy_loop():
+    async def test(pump, connect):
+        peer, groups = connect(), []
+        pump.on_blocks = groups.append
+        ask(pump, [peer], 1, [(4, 4)])
+        await turn_of(pump)
+        began_s = time.monotonic()
+        peer.say(encode([Replies(1, True, [SUPPORT])]))
+        assert select.select([pump._bells[0]], [], [], 30)[0]
+        told_s = time.monotonic()
+        time.sleep(0.5)  # noqa: ASYNC251 - the loop is busy
+        await turn_of(pump)
+        assert began_s <= groups[0].came_s[0] < told_s + 0.25
 
     run(test)
 
@@ -97,9 +131,9 @@ def test_p2_a_liars_frames_come_in_order_as_they_are_or_as_the_blocks_that_pytho
         peers, first_id = [connect() for _ in range(4)], dice.choice([1, 120, 250, 65_000, 1 << 40])
         told, gathered = [[] for _ in peers], 0
 
-        def take(first_id, is_confirmed, seats, blocks):
-            for seat, block in zip(seats, blocks, strict=True):
-                told[seat].append(Replies(first_id, is_confirmed, block))
+        def take(blocks):
+            for seat, block in zip(blocks.seats, blocks.supports, strict=True):
+                told[seat].append(Replies(blocks.first_id, blocks.is_confirmed, block))
 
         pump.on_blocks = take
         for peer, own in zip(peers, told, strict=True):
@@ -146,7 +180,7 @@ def test_p2_a_liars_frames_come_in_order_as_they_are_or_as_the_blocks_that_pytho
 def test_a_bad_length_reaches_python_at_once_and_nothing_after_it_is_gathered(length):
     async def test(pump, connect):
         peer, groups = connect(), []
-        pump.on_blocks = lambda *group: groups.append(group)
+        pump.on_blocks = groups.append
         ask(pump, [peer], 1, [(4, 4)])
         await turn_of(pump)
         for count, sent in enumerate(
@@ -163,7 +197,7 @@ def test_a_bad_length_reaches_python_at_once_and_nothing_after_it_is_gathered(le
 def test_p6_a_block_in_tiny_records_still_pays_for_them():
     async def test(pump, connect):
         peer, groups = connect(), []
-        pump.on_blocks = lambda *group: groups.append(group)
+        pump.on_blocks = groups.append
         ask(pump, [peer], 1, [(4, 4)])
         await turn_of(pump)
         for byte in (sent := frame(encode([Replies(1, True, [SUPPORT])]))):
@@ -238,6 +272,28 @@ def test_p3_a_block_does_not_count_after_a_frame_or_an_order_that_bars_its_node(
         await turn_of(pump)
         (flight,) = hub.fanout._by_number.values()
         assert flight.batch.replies_to(1) == (None,)
+
+    run(test)
+
+
+def test_a_batch_follows_what_was_queued_and_skips_a_node_only_while_it_is_silent(tmp_path):
+    async def test(pump, connect):
+        hub = Joined(tmp_path, pump, connect())
+        await hub.asked()
+        hub.peer.got.clear()
+        hub.fanout.ask(hub.panel, "why", ["x"])
+        hub.channel.send(Callers({}))
+        hub.fanout._send_all()
+        await turn_of(pump)
+        sent = [WITH_HUB.decoder.decode(each)[0] for each in payloads(hub.peer.read())]
+        assert [*map(type, sent)] == [Callers, Questions]
+        for _ in range(QUIET_TICKS + 1):
+            hub.channel._tick()
+        assert not hub.bench.links.present(hub.panel)
+        hub.peer.say(encode([Heartbeat()]))
+        await hub.asked()
+        hub.channel.close("is not wanted")
+        assert not hub.bench.links.present(hub.panel)
 
     run(test)
 

@@ -3,7 +3,7 @@
     stages.py WORKLOAD FOLDER [--tree TREE] [--cores HUB/OTHERS] RUN...
 
 A RUN is a rate and letters: h sends all to one hub, z pauses 1 to 3 nodes, p pauses three
-for the second half, and l has 8 liars.
+for the second half, and l has 8 liars. With t the least timer is 4 ms, and with g the gap is shorter.
 TREE is another checkout's root, whose code then runs. $TRIAL is Python that each hub runs first.
 """
 
@@ -51,27 +51,31 @@ def used_s(pid):
 def stages_of(folder):
     paths = list(folder.glob("*.stages"))
     dumps = [json.loads(path.read_text()) for path in paths]
-    times, syncs_s = (np.array([e for each in dumps for e in each[at]]) for at in (0, 1))
+    times = np.array([row for each in dumps for row in each])
     for path in paths:
         path.unlink()
     ms, count = 1000 * np.diff(times[np.argsort(times[:, -1] - times[:, 0])]), len(times)
     middle, slowest = ms[2 * count // 5 : 3 * count // 5].mean(0), ms[-count // 50 :].mean(0)
     size = count / (1 + (np.diff(np.sort(times[:, 2])) > 1e-4).sum())
     words = (f"{name} {a:.1f}/{b:.1f}" for name, a, b in zip(STAGES, middle, slowest, strict=False))
-    return f"{' '.join(words)} batch {size:.1f} sync {np.percentile(1000 * syncs_s, [50, 90, 99]).round(1)}"
+    return f"{' '.join(words)} batch {size:.1f}"
 
 
 def run(bench, word, seconds):
-    cluster, rate, bench.seed = bench.cluster, int(word.rstrip("hzlp")), bench.seed + 1
+    cluster, rate, bench.seed = bench.cluster, int(word.rstrip("hzlptg")), bench.seed + 1
     bench.set_liars(8 * ("l" in word))
     hubs, nodes = (
         [cluster.processes[e].pid for e in each] for each in (cluster.hubs, cluster.nodes)
     )
     marks = []
+    (cluster.directory / "word").write_text(word)
+    for pid in hubs:
+        os.kill(pid, signal.SIGUSR1)
 
     def mark(done, total):
         if done in (0, total - 1) and len(marks) == bool(done):
-            marks.append((time.monotonic(), sum(map(used_s, hubs)), sum(map(used_s, nodes)).sum()))
+            halves_s = [sum(map(used_s, nodes[at::2])).sum() for at in (0, 1)]
+            marks.append((time.monotonic(), sum(map(used_s, hubs)), np.array(halves_s)))
 
     arrivals = schedule(Traffic(rate, seconds, hot_share=0.3, seed=bench.seed), len(bench.heldout))
     url = cluster.urls["hub-0"] if "h" in word else None
@@ -96,7 +100,8 @@ def run(bench, word, seconds):
         f"{word} {got.p50_ms:.1f}/{got.p99_ms:.1f} ms lost {got.questions - got.answered}",
         f"wrong {len(got.wrong_sets)}/{got.sets_checked} size {got.mean_set_size:.1f} miss {got.mean_missing:.2f}",
         "hub ms {:.2f}+{:.2f}".format(*1000 * hub_s / span_s / rate),
-        f"cores {(hub_s.sum() + node_s) / span_s:.2f} |",
+        "nodes' us {:.0f} {:.0f}".format(*2e6 * node_s / span_s / rate / len(nodes)),
+        f"cores {(hub_s.sum() + node_s.sum()) / span_s:.2f} |",
         stages_of(cluster.directory),
         flush=True,
     )

@@ -99,21 +99,26 @@ static PyObject *write_(PyObject *module, PyObject *args) {
     return parcel ? order(pump, parcel) : PyErr_NoMemory();
 }
 
-static Parcel *frame_for(PyObject *addressee, Py_buffer *before, Py_buffer *after) {
+static bool add_frame(Queue *frames, PyObject *addressee, Py_buffer *before, Py_buffer *after) {
+    PyObject *handle;
     Line *line;
     long seat;
     const char *own;
     Py_ssize_t own_bytes;
-    if (!PyArg_ParseTuple(addressee, "O&ly#", as_line, &line, &seat, &own, &own_bytes)) return NULL;
+    if (!PyArg_ParseTuple(addressee, "Oly#", &handle, &seat, &own, &own_bytes) ||
+        !(line = PyCapsule_GetPointer(handle, "line")))
+        return false;
+    if (line->is_closed) return true;
     size_t size = before->len + own_bytes + after->len;
     Parcel *parcel = parcel_of(line, DATA, NULL, HEADER_BYTES + size);
-    if (!parcel) return (Parcel *)PyErr_NoMemory();
+    if (!parcel) return false;
     uint8_t *at = bytes_of(parcel);
     for (int left = HEADER_BYTES; left--;) *at++ = size >> 8 * left;
     memcpy(at, before->buf, before->len), memcpy(at += before->len, own, own_bytes);
     memcpy(at + own_bytes, after->buf, after->len);
     parcel->owed.seat = seat;
-    return parcel;
+    push(frames, parcel);
+    return true;
 }
 
 static PyObject *ask(PyObject *module, PyObject *args) {
@@ -130,22 +135,22 @@ static PyObject *ask(PyObject *module, PyObject *args) {
     Batch *batch = malloc(sizeof(Batch) + limits.len);
     Queue frames = {0};
     if (batch) {
-        *batch = (Batch){count, first_id, limits.len / (2 * sizeof(uint32_t))};
+        *batch = (Batch){0, first_id, limits.len / (2 * sizeof(uint32_t))};
         memcpy(batch->limits, limits.buf, limits.len);
     }
-    for (Parcel *frame; batch && made < count; made++, push(&frames, frame))
-        if (!(frame = frame_for(PyList_GET_ITEM(addressees, made), &before, &after))) break;
+    while (batch && made < count && add_frame(&frames, PyList_GET_ITEM(addressees, made), &before, &after))
+        made++;
     PyBuffer_Release(&before), PyBuffer_Release(&after), PyBuffer_Release(&limits);
-    if (made < count || !count) {
+    if (made < count || !frames.first) {
         while (frames.first) free(pop(&frames));
         free(batch);
-        return !count ? Py_NewRef(Py_None) : PyErr_Occurred() ? NULL : PyErr_NoMemory();
+        return made == count ? Py_NewRef(Py_None) : PyErr_Occurred() ? NULL : PyErr_NoMemory();
     }
     for (Parcel *frame = frames.first; frame; frame = frame->next) {
         Tally *tally = &frame->line->tally;
         tally->responses += each.responses, tally->support_bytes += each.support_bytes;
         tally->deadline_s = Py_MAX(tally->deadline_s, each.deadline_s);
-        frame->owed.batch = batch;
+        frame->owed.batch = batch, batch->holders++;
     }
     join(&pump->loop.outbox, frames);
     Py_RETURN_NONE;
@@ -230,7 +235,11 @@ static bool add_read(Pump *pump, PyObject *reads, Parcel *parcel) {
     return bytes && append(reads, Py_BuildValue("[ONl]", line->handle, bytes, parcel->overhead_bytes));
 }
 
-static bool add_block(PyObject *groups, Parcel *parcel) {
+static PyObject *age_s(Parcel *parcel, double taken_ms) {
+    return PyFloat_FromDouble((taken_ms - parcel->at_ms) / 1e3);
+}
+
+static bool add_block(PyObject *groups, Parcel *parcel, double taken_ms) {
     Block block;
     read_head((Cursor){bytes_of(parcel), bytes_of(parcel) + parcel->size}, &block);
     PyObject *group = NULL, *confirmed = block.is_confirmed ? Py_True : Py_False;
@@ -241,26 +250,27 @@ static bool add_block(PyObject *groups, Parcel *parcel) {
             group = each;
     }
     unsigned long long first_id = block.first_id;
-    if (!group && !append(groups, group = Py_BuildValue("KO[][]", first_id, confirmed))) return false;
+    if (!group && !append(groups, group = Py_BuildValue("KO[][][]", first_id, confirmed))) return false;
     PyObject *supports = PyList_New(block.count);
     Cursor support;
-    for (size_t at = 0; supports && read_support(&block.supports, &support); at++) {
+    for (size_t at = 0; supports && read_bytes(&block.supports, &support); at++) {
         PyObject *bytes = PyBytes_FromStringAndSize((char *)support.at, support.end - support.at);
         if (bytes) PyList_SET_ITEM(supports, at, bytes);
         else Py_CLEAR(supports);
     }
     return append(PyTuple_GET_ITEM(group, 3), supports) &&
+           append(PyTuple_GET_ITEM(group, 4), age_s(parcel, taken_ms)) &&
            append(PyTuple_GET_ITEM(group, 2), PyLong_FromLong(parcel->owed.seat));
 }
 
 /* A block that follows one of its line's reads is put off, with all that follows it on that line. */
-static bool add(Pump *pump, PyObject *taken, Parcel *parcel) {
+static bool add(Pump *pump, PyObject *taken, Parcel *parcel, double taken_ms) {
     Line *line = parcel->line;
     if (parcel->kind == BLOCK && line->read_in == pump->takes) line->put_off_in = pump->takes;
     parcel->is_taken = !line || line->put_off_in != pump->takes;
-    if (!line) return append(PyTuple_GET_ITEM(taken, 0), PyFloat_FromDouble((now_ms() - parcel->sent_ms) / 1e3));
+    if (!line) return append(PyTuple_GET_ITEM(taken, 0), age_s(parcel, taken_ms));
     if (line->is_closed || !parcel->is_taken) return true;
-    return parcel->kind == BLOCK ? add_block(PyTuple_GET_ITEM(taken, 1), parcel)
+    return parcel->kind == BLOCK ? add_block(PyTuple_GET_ITEM(taken, 1), parcel, taken_ms)
                                  : add_read(pump, PyTuple_GET_ITEM(taken, 2), parcel);
 }
 
@@ -286,9 +296,10 @@ static PyObject *take(PyObject *module, PyObject *handle) {
     silence(&pump->loop);
     join(&pump->untaken, collect(pump, &pump->loop));
     pump->takes++;
+    double taken_ms = now_ms();
     PyObject *taken = Py_BuildValue("[][][]");
     for (Parcel *parcel = pump->untaken.first; taken && parcel; parcel = parcel->next)
-        if (!add(pump, taken, parcel)) Py_CLEAR(taken);
+        if (!add(pump, taken, parcel, taken_ms)) Py_CLEAR(taken);
     Queue news = pump->untaken;
     if (taken) pump->untaken = (Queue){0};
     for (Parcel *parcel; taken && (parcel = pop(&news));)

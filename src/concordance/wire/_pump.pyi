@@ -46,7 +46,7 @@ def ask(
     deadline_s: float,
     /,
 ) -> None:
-    """Writes each line a frame, with its own bytes between the two others. Call `turn` after it.
+    """Writes each open line a frame, with its own bytes between the two others. Then `turn`.
 
     Each then owes one block, under its seat. `limits` has two uint32 for each question, as `fits`
     takes them. The last three are only for `tally`.
@@ -65,14 +65,14 @@ def take(
     pump: Pump, /
 ) -> tuple[
     list[float],
-    list[tuple[int, bool, list[int], list[list[bytes]]]],
+    list[tuple[int, bool, list[int], list[list[bytes]], list[float]]],
     list[tuple[Line, bytearray | None, int]],
 ]:
     """The news, to be acted on in this order.
 
-    For each turn that has ended, the seconds since it had written. Valid blocks, in groups: their
-    first id, whether they are confirmed, their seats and their supports. Other frames, each with
-    the overhead of its reading, or None at the end of a line.
+    For each turn that has ended, the seconds since it had written. Valid blocks, in groups, as
+    `Blocks` has them. Other frames, each with the overhead of its reading, or None at the end of
+    a line.
     """
 
 def has_more(pump: Pump, /) -> bool:

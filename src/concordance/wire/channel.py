@@ -15,6 +15,7 @@ from concordance.wire import messages
 from concordance.wire.frames import FrameReader, Violation, frame, frames_of
 from concordance.wire.messages import Heartbeat, Hello, Message
 from concordance.wire.meter import Meter
+from concordance.wire.stream import Bare, TlsStream
 from concordance.wire.tls import Identity, identify
 
 # Silence is counted in ticks, not seconds, so that a process that was itself paused does not
@@ -61,6 +62,19 @@ class Handler(Protocol):
         """Called for each channel that was routed here, even one that never opened."""
 
 
+class Board:
+    """What some channels note in one place, so that a batch need not look at each."""
+
+    def __init__(self) -> None:
+        self.changes = 0  # of any channel's `responsive`
+        self.queued: dict[Channel, None] = {}  # those with messages that have yet to leave
+
+    def flush(self) -> None:
+        """Writes all those messages now."""
+        for channel in list(self.queued):
+            channel.flush()
+
+
 class Channel(asyncio.Protocol):
     """`route` picks the handler for a verified peer, or raises `Violation` to turn it away.
 
@@ -87,6 +101,7 @@ class Channel(asyncio.Protocol):
         self._wrote = False  # since the last tick
         self._deadlines_s: set[float] = set()  # likewise, of what was asked
         self.meter: Meter | None = None
+        self.board = Board()
         # Gives what a pump has asked and heard on this link since the last call, if anything.
         self.tally: Callable[[], tuple[int, int, float, int, int] | None] | None = None
         self.version: str | None = None  # the peer's, once it has said hello
@@ -112,12 +127,15 @@ class Channel(asyncio.Protocol):
         """Queue a message. All that are queued in one turn of the loop leave in one write."""
         if not self._outbox:
             self._loop.call_soon(self.flush)
+            self.board.queued[self] = None
         self._outbox.append(message)
 
     def send_now(self, *batch: Message) -> None:
         """Writes these messages, after any that are queued, without waiting for more."""
         if self._outbox:
-            batch, self._outbox = (*self._outbox, *batch), []
+            batch = (*self._outbox, *batch)
+            self._outbox.clear()
+            del self.board.queued[self]
         self.write(frames_of(batch, self._terms.send_limit_bytes))
 
     def flush(self) -> None:
@@ -134,6 +152,12 @@ class Channel(asyncio.Protocol):
         if self._transport.get_write_buffer_size() > self._terms.backlog_limit_bytes:
             self.close(_DEAF)
 
+    def bare(self) -> Bare | None:
+        """For native code that serves some frames itself, if it can."""
+        if not isinstance(self._transport, TlsStream):
+            return None
+        return self._transport.bare(self._reader.buffer, self._outbox)
+
     def allow(self, responses: int, support_bytes: int, deadline_s: float) -> None:
         """Lets a metered peer send these responses, until a few seconds past their deadline."""
         if self.meter is not None and self.close_reason is None:
@@ -144,6 +168,7 @@ class Channel(asyncio.Protocol):
         """Drops the link at once. The first reason given is the one that is kept."""
         if self.close_reason is None:
             self.close_reason = reason
+            self.board.changes += 1
             self._transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -168,14 +193,15 @@ class Channel(asyncio.Protocol):
             return
         # On a slow line, a hub's frame may take long to come.
         if self.version and (self._dialled or self.peer.role == "hub"):
-            self._silent_ticks = 0
+            self._note_heard()
         if self.tally:
             self._catch_up(self.tally())
         try:
             for payload in self._reader.feed(data):
                 if self.close_reason is not None:
                     return
-                self._silent_ticks = 0
+                if self._silent_ticks:
+                    self._note_heard()
                 if self.version is None:
                     self._greet(self._handler, payload)
                     continue
@@ -202,9 +228,14 @@ class Channel(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         """Marks the link as ended, and tells its handler."""
         self.close_reason = self.close_reason or HUNG_UP
+        self.board.changes += 1
         self.ended.set()
         if self._handler is not None:
             self._handler.closed(self)
+
+    def _note_heard(self) -> None:
+        self.board.changes += self._silent_ticks > QUIET_TICKS
+        self._silent_ticks = 0
 
     def _catch_up(self, tally: tuple[int, int, float, int, int] | None) -> None:
         if tally is None:
@@ -214,7 +245,7 @@ class Channel(asyncio.Protocol):
             self._wrote = True
             self.allow(responses, support_bytes, deadline_s)
         if blocks:
-            self._silent_ticks = 0
+            self._note_heard()
         try:
             if self.meter is not None:
                 self.meter.charge_responses(blocks, block_bytes, self._loop.time())
@@ -246,6 +277,7 @@ class Channel(asyncio.Protocol):
             return
         self._ticks += 1
         self._silent_ticks += 1
+        self.board.changes += self._silent_ticks == QUIET_TICKS + 1
         if self.meter is not None and self.version and not self.peer.is_applying:
             owed_ticks = math.ceil(max(self._deadlines_s, default=0) / TICK_S) + _OWED_TICKS
             self.meter.lapse(self._ticks, self._ticks + owed_ticks)

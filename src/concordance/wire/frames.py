@@ -31,7 +31,7 @@ class FrameReader:
 
     def __init__(self, limit_bytes: int) -> None:
         self._limit_bytes = limit_bytes
-        self._buffer = bytearray()
+        self.buffer = bytearray()  # the start of a frame
 
     def feed(self, data: bytes) -> Iterable[bytes | bytearray]:
         """The payloads that these bytes complete. A bad length raises `Violation`.
@@ -39,13 +39,13 @@ class FrameReader:
         The frames before a bad one are yielded first, however the stream was split.
         """
         length = len(data) - _HEADER_BYTES
-        is_one = not self._buffer and 0 < length == int.from_bytes(data[:_HEADER_BYTES])
+        is_one = not self.buffer and 0 < length == int.from_bytes(data[:_HEADER_BYTES])
         return (
             (data[_HEADER_BYTES:],) if is_one and length <= self._limit_bytes else self._cut(data)
         )
 
     def _cut(self, data: bytes) -> Iterator[bytearray]:
-        buffer = self._buffer
+        buffer = self.buffer
         buffer += data
         while len(buffer) >= _HEADER_BYTES:
             length = int.from_bytes(buffer[:_HEADER_BYTES])

@@ -36,7 +36,7 @@ typedef struct Parcel {
     size_t size, sent; /* its bytes follow it. OPEN, END and CLOSE are part of their line. */
     long overhead_bytes; /* of DATA that was read */
     Owed owed; /* for DATA that asks a batch. A BLOCK has the seat. */
-    double sent_ms; /* of a TURN */
+    double at_ms; /* when a TURN had written, or a BLOCK was read */
     bool is_urgent, is_taken;
 } Parcel;
 

@@ -18,13 +18,13 @@ with `when_sent`, and ends with `when_read`.
 
 from __future__ import annotations
 
-import _ssl
 import asyncio
 import socket
 import threading
+import time
 from array import array
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple, Self
 
@@ -33,12 +33,11 @@ import msgspec
 from concordance.wire import _pump
 from concordance.wire.channel import WITH_NODE, Channel
 from concordance.wire.messages import Questions
-from concordance.wire.stream import Line, Listener, Session, TlsStream
+from concordance.wire.stream import Line, Listener, Session, TlsStream, watch_sessions
 
 _BLANK = "\0" * 31  # in place of a fingerprint. No number before it has so many zeros.
 
-# Gets the first question's id, whether the blocks are confirmed, their seats and their supports.
-TakeBlocks = Callable[[int, bool, list[int], list[list[bytes]]], None]
+Addressee = tuple["_pump.Line", int, bytes]
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -53,12 +52,22 @@ class Owed(NamedTuple):
     deadline_s: float
 
 
+class Blocks(NamedTuple):
+    """Some nodes' valid replies to the same questions. Each list has an item for each node."""
+
+    first_id: int
+    is_confirmed: bool
+    seats: Sequence[int]
+    supports: Sequence[Sequence[bytes]]
+    came_s: Sequence[float]  # when the hub had each, though its loop may have been busy
+
+
 class Pump:
     """Its thread runs for the length of one `with` block, whose end also ends every line."""
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        _pump.watch(getattr(_ssl, "__file__", None))
+        watch_sessions()
         self._bells = socket.socketpair()
         for bell in self._bells:
             bell.setblocking(False)
@@ -68,7 +77,7 @@ class Pump:
         self._after_turns: deque[Callable[[float], object]] = deque()
         self._thread = threading.Thread(None, _pump.run, "pump", [self._native], daemon=True)
         self.lines: dict[Channel, _pump.Line] = {}  # the open ones
-        self.on_blocks: TakeBlocks = lambda *group: None
+        self.on_blocks: Callable[[Blocks], None] = lambda blocks: None
 
     def __enter__(self) -> Self:
         self._thread.start()
@@ -94,10 +103,13 @@ class Pump:
         """Takes over the channel's stream. Call it as soon as that is open."""
         stream.move(partial(self.line_on, channel))
 
-    def ask(
-        self, batch: Questions, addressees: list[tuple[_pump.Line, int, bytes]], owed: Owed
-    ) -> None:
-        """Sends the batch with `when_sent`. Each line has its seat and its encoded fingerprint."""
+    def addressee(self, channel: Channel, seat: int, fingerprint: str) -> Addressee | None:
+        """What `ask` needs for this channel's node, if the pump carries it."""
+        line = self.lines.get(channel)
+        return None if line is None else (line, seat, _encode(fingerprint))
+
+    def ask(self, batch: Questions, addressees: list[Addressee], owed: Owed) -> None:
+        """Sends the batch with `when_sent`, to those of them whose lines are still open."""
         blank = msgspec.structs.replace(batch, fingerprint=_BLANK)
         before, _, after = _encode([blank]).partition(_encode(_BLANK))
         _pump.ask(self._native, addressees, before, after, *owed)
@@ -105,7 +117,7 @@ class Pump:
     def when_sent(self, call: Callable[[float], object]) -> None:
         """Calls it once all that is written by now has left, or waits only for its peer.
 
-        The call may be held like a reply, so it is given the seconds since then.
+        The call may be held like a reply, so it is given that time.
         """
         _pump.turn(self._native, False)
         self._after_turns.append(call)
@@ -136,10 +148,12 @@ class Pump:
         has_more = True
         while has_more:
             turns, groups, reads = _pump.take(self._native)
+            before = time.monotonic().__sub__
             for ago_s in turns:
-                self._contain(self._after_turns.popleft(), ago_s)
-            for group in groups:
-                self._contain(self.on_blocks, *group)
+                self._contain(self._after_turns.popleft(), before(ago_s))
+            for id, is_confirmed, seats, supports, ages_s in groups:
+                came_s = [*map(before, ages_s)]
+                self._contain(self.on_blocks, Blocks(id, is_confirmed, seats, supports, came_s))
             for line, data, overhead_bytes in reads:
                 if (listener := self._listeners.get(line)) and data is not None:
                     self._contain(listener.hear, data, overhead_bytes)

@@ -45,10 +45,7 @@ static ssize_t send_some(Pump *pump, Parcel *parcel) {
 
 static Parcel *sealed(Parcel *plain) {
     Session *session = plain->line->session;
-    for (int more; plain->sent < plain->size; plain->sent += more) {
-        int size = Py_MIN(plain->size - plain->sent, RECORD_BYTES);
-        if ((more = tls.SSL_write(session, bytes_of(plain) + plain->sent, size)) <= 0) return NULL;
-    }
+    if (!seal(session, bytes_of(plain), plain->size)) return NULL;
     Buffer *outgoing = tls.SSL_get_wbio(session);
     Parcel *parcel = parcel_of(plain->line, DATA, NULL, tls.BIO_ctrl_pending(outgoing));
     if (parcel) tls.BIO_read(outgoing, bytes_of(parcel), parcel->size);
@@ -118,7 +115,7 @@ static long cut_frames(Pump *pump, Line *line) {
         if (owed) {
             if (untold < start) tell(pump, line, DATA, untold, start - untold);
             Parcel *block = tell(pump, line, BLOCK, in.at, size);
-            if (block) block->owed.seat = owed->seat;
+            if (block) block->owed.seat = owed->seat, block->at_ms = now_ms();
             let_go(owed);
             needed_bytes += SEAL_BYTES * (1 + (HEADER_BYTES + size - 1) / RECORD_BYTES);
             untold = in.at + size;
@@ -209,7 +206,7 @@ static bool obey(Pump *pump, Queue orders) {
         if (parcel->kind == DATA) send_new(pump, parcel);
         else if (parcel->kind == OPEN) open_line(pump, parcel->line);
         else if (parcel->kind == CLOSE) close_line(pump, parcel->line);
-        else is_urgent |= parcel->is_urgent, parcel->sent_ms = now_ms(), push(&pump->thread.outbox, parcel);
+        else is_urgent |= parcel->is_urgent, parcel->at_ms = now_ms(), push(&pump->thread.outbox, parcel);
     }
     return is_urgent;
 }

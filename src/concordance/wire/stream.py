@@ -6,16 +6,18 @@ cost half as much again: see journal/way-to-the-nodes.md.
 
 from __future__ import annotations
 
+import _ssl
 import asyncio
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from contextlib import suppress
 from typing import Any, NamedTuple
 
 from concordance.wire import _pump
 from concordance.wire._pump import READ_BYTES  # which is small, as a read is paid for afterwards
 
+SSL_MODULE: str | None = getattr(_ssl, "__file__", None)  # where native code finds OpenSSL
 _READS_IN_A_TURN = 100
 _HANDSHAKE_READ_BYTES = 4 << 10
 _RECORD_BYTES = 16 << 10  # TLS's largest, so a read leaves no part of one behind
@@ -41,6 +43,23 @@ class Line(NamedTuple):
     send: Callable[[bytes | bytearray | memoryview], object]
     unsent_bytes: Callable[[], int]  # that wait for the peer to read
     close: Callable[[], None]  # drops those
+
+
+class Bare(NamedTuple):
+    """What native code needs to read and write a stream on the loop, by turns with Python."""
+
+    socket: int
+    session: Session
+    buffers: tuple[Sized, ...]  # lists and bytearrays. Unless all are empty, it must only `read`.
+    read: Callable[[], None]  # Python's own way
+    hear: Callable[[bytes, int], None]  # as in `Listener`
+    send: Callable[[bytes], None]  # sealed bytes
+    end: Callable[[], None]
+
+
+def watch_sessions() -> bool:
+    """Lets native code have the sessions of later streams, unless Python hides its OpenSSL."""
+    return _pump.watch(SSL_MODULE)
 
 
 class TlsStream(asyncio.Transport):
@@ -87,6 +106,14 @@ class TlsStream(asyncio.Transport):
             session, self._is_moved = Session(self._session, self._tls), True
             del self._tls, self._incoming, self._outgoing, self._extra["ssl_object"]
             self._line = line_on(self._socket, session, Listener(self._hand_on, self.abort))
+
+    def bare(self, *buffers: Sized) -> Bare | None:
+        """None unless native code can have the session. Give the protocol's own buffers."""
+        if self._session is None or self._is_closed or self._is_moved:
+            return None
+        direct, session = self._direct, Session(self._session, self._tls)
+        calls = direct.read, self._hand_on, direct.send, self.abort
+        return Bare(self._socket.fileno(), session, (*buffers, direct.unsent), *calls)
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         """Sends at once, and keeps what the socket won't take."""
@@ -151,6 +178,8 @@ class TlsStream(asyncio.Transport):
             self.abort()
 
     def _hand_on(self, data: Any, overhead_bytes: int) -> None:
+        if self._is_closed:
+            return
         on_overhead = self.on_overhead  # which hears of this read even if that ends the link
         try:
             if data:
@@ -176,7 +205,7 @@ class _OnTheLoop:
         self._loop, self._socket = asyncio.get_running_loop(), connection
         self._hear, self._end = hear, end
         self.unsent = bytearray()
-        self._loop.add_reader(connection.fileno(), self._read)
+        self._loop.add_reader(connection.fileno(), self.read)
 
     def send(self, sealed: bytes | bytearray | memoryview) -> None:
         try:
@@ -199,7 +228,7 @@ class _OnTheLoop:
         self.let_go()
         self._socket.close()
 
-    def _read(self, reads_left: int = _READS_IN_A_TURN) -> None:
+    def read(self, reads_left: int = _READS_IN_A_TURN) -> None:
         try:
             sealed = self._socket.recv(READ_BYTES)
         except BlockingIOError:
@@ -211,7 +240,7 @@ class _OnTheLoop:
             return
         self._hear(sealed)
         if len(sealed) == READ_BYTES and reads_left and self._socket.fileno() >= 0:
-            self._read(reads_left - 1)
+            self.read(reads_left - 1)
 
     def _send_more(self) -> None:
         try:

@@ -43,11 +43,11 @@ def switch_on():
         part.install()
     processes.adopt_root()
     from concordance.hub.audit import appender
-    from concordance.wire import pump
+    from concordance.wire import _pump, pump
     from tests.hub.plain_appender import PlainAppender
     from tests.wire.no_pump import NoPump
 
-    pump.Pump = NoPump
+    pump.Pump, _pump.watch = NoPump, lambda path: False
     appender.Appender = PlainAppender
     chance.date_the_product()
     from concordance.lab.chaos import rig

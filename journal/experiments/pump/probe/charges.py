@@ -18,9 +18,12 @@ import uvloop
 
 NAMES = """
 hub.nodes.fanout:Fanout._send_all hub.nodes.fanout:Fanout._write hub.nodes.fanout:Fanout._follow
+hub.nodes.fanout:Fanout._take_blocks hub.nodes.links:NodeLinks.present
+wire.channel:Channel.data_received
+hub.nodes.batch:Batch._begin hub.nodes.batch:Batch._count hub.nodes.batch:Batch._settles_at_s
 hub.nodes.fanout:Fanout._queue hub.nodes.fanout:Fanout._note_woke hub.nodes.batch:Batch._review
 hub.nodes.reply_timers:ReplyTimers.refresh hub.nodes.admission:Admission.release
-hub.nodes.admission:Admission.enter hub.nodes.admission:Admission.check wire.stream:TlsStream._read
+hub.nodes.admission:Admission.enter hub.nodes.admission:Admission.check
 wire.channel:Channel._tick wire.pump:Pump._hand_on hub.answering.answerer:Answerer._decide
 hub.answering.answerer:Answerer._observe hub.answering.answerer:Answerer._record
 hub.answering.answerer:refuse_identifiers hub.answering.answerer:lack_of_proof

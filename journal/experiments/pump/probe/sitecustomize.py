@@ -1,4 +1,7 @@
-"""Times the stages of each answer in a hub. SIGUSR2 writes them to $PROBE_TO, and starts afresh."""
+"""Times the stages of each answer in a hub. SIGUSR2 writes them to $PROBE_TO, and starts afresh.
+
+SIGUSR1 has it take the settings for the letters in the file `word` there.
+"""
 
 # ruff: noqa: PTH123
 
@@ -11,8 +14,8 @@ from time import monotonic
 
 if "PROBE_TO" in os.environ and {"hub", "run"} <= set(sys.orig_argv):
     from concordance.hub.answering.answerer import Answerer
-    from concordance.hub.audit.journal_file import JournalFile
     from concordance.hub.http.asking import Asking
+    from concordance.hub.nodes import batching, reply_timers
     from concordance.hub.nodes.fanout import Fanout
 
     rows, own_row, out = [], contextvars.ContextVar("row", default=None), {}
@@ -59,18 +62,26 @@ if "PROBE_TO" in os.environ and {"hub", "run"} <= set(sys.orig_argv):
         own_row.get().append(monotonic())
         return decided
 
-    syncs_s = []
-
-    @around(JournalFile, "append")
-    def append(plain, *arguments):
-        began_s = monotonic()
-        plain(*arguments)
-        syncs_s.append(monotonic() - began_s)
-
     def dump(*_):
         with open(f"{os.environ['PROBE_TO']}/{os.getpid()}.stages", "w") as file:
-            json.dump([[row for row in rows if len(row) == 7], syncs_s], file)
-        rows.clear(), syncs_s.clear()
+            json.dump([row for row in rows if len(row) == 7], file)
+        rows.clear()
 
+    def turn_knobs(*_):
+        with open(f"{os.environ['PROBE_TO']}/word") as file:
+            word = file.read()
+        reply_timers._LEAST_ALLOWANCE_SHARE = 1 / 100 if "t" in word else usual[0]
+        batching._SPACING_FOR_A_NODE_S, batching._LONGEST_S = (
+            (4e-5, 0.008) if "g" in word else usual[1:]
+        )
+
+    usual = reply_timers._LEAST_ALLOWANCE_SHARE, batching._SPACING_FOR_A_NODE_S, batching._LONGEST_S
+    signal.signal(signal.SIGUSR1, turn_knobs)
     signal.signal(signal.SIGUSR2, dump)
     exec(os.environ.get("TRIAL", ""))
+
+# With $HALVES, only the odd nodes form habits, so that both kinds are timed at once.
+if "HALVES" in os.environ and "node" in sys.orig_argv and sys.orig_argv[-1][-11] in "02468":
+    from concordance.node import process
+
+    process.watch_sessions = bool

@@ -116,9 +116,8 @@ class PreparedEpoch:
 
     def missing(self, replies: Sequence[bytes | None]) -> list[str]:
         """The members that gave no reply, and are neither muted nor suspended."""
-        pairs = zip(self.panel.names, replies, strict=True)
         excused = self.panel.suspended.union(self.summary.muted)
-        return [name for name, reply in pairs if reply is None and name not in excused]
+        return [name for name in self.panel.silent_in(replies) if name not in excused]
 
 
 def share_links(services: Iterable[PreparedEpoch]) -> None:

@@ -19,8 +19,9 @@ to come. It then *passes over* the other unmuted nodes once each is late (`reply
 size bound allows for so many, or if the set can do without them (`patience.py`). Among many
 nodes some are always slow, so once a negligible few are left, they get no allowance for jitter.
 
-**The hub's own delay** is no node's fault. Timers begin once every write has left. If that or a
-wake-up comes very late, the batch goes again to those that are pending, with fresh timers.
+**The hub's own delay** is no node's fault. Timers begin once every write has left, and learn from
+when replies came, however long the loop then took to see them. If a sending or a wake-up comes very
+late, the batch goes again to those that are pending, with fresh timers.
 """
 
 import math
@@ -45,14 +46,13 @@ from concordance.hub.nodes.reply_timers import (
 )
 from concordance.merge.levels import fits
 from concordance.wire.messages import Capacity, Decline, Replies
+from concordance.wire.pump import Blocks
 
 _STANDSTILL_SHARE = 1 / 4  # of the deadline: a wake-up this late shows that the hub stood still
 _MOST_RESTARTS = 2
 _FORGIVEN_SHARE = 1 / 8  # of the deadline: a node that replies by then gets its timer back
 _RECALL_SHARE = 0.5  # of the deadline. A hub admits no more than the others can score by then.
 _PENDING, _REPLIED = NodeState.PENDING, NodeState.REPLIED  # quicker to look up
-
-Blocks = Sequence[Sequence[bytes | None]]  # each has one node's replies to questions in a row
 
 
 class Moment(Enum):
@@ -115,6 +115,7 @@ class _Run:
         self.start, self.stop = 0, stop
         self.states = list(states)
         self.waits_ms: list[float | None] = [None] * len(states)
+        self.came_s: dict[int, float] = {}  # those responses, without the loop's own delay
         self.pending = set(self.seats(_PENDING))  # like the counts, it follows from `states`
         self.replied = self.confirmed = 0
         self.is_released = self.is_settled = False
@@ -127,7 +128,7 @@ class _Run:
         """Ends here, and gives the rest."""
         rest = copy(self)
         rest.states, rest.waits_ms, rest.pending = self.states[:], self.waits_ms[:], {*self.pending}
-        self.stop = rest.start = at
+        rest.came_s, self.stop, rest.start = dict(self.came_s), at, at
         return rest
 
     def seats(self, state: NodeState) -> list[int]:
@@ -229,52 +230,50 @@ class Batch:
         if start or len(supports) != len(choices):
             asked = slice(start, start + len(supports))
             supports, choices, most = supports[: len(choices) - start], choices[asked], most[asked]
+        whole = Blocks(response.id, response.confirmed, [seat], [supports], [now_s])
         if all(map(fits, supports, choices, most)):
-            return self.take_valid([seat], [supports], response.confirmed, now_s, start)
+            return self.take_valid(whole, now_s)
         changed, first = [], start
         for is_valid, alike in groupby(map(fits, supports, choices, most)):
             stop = start + len([*alike])
             if is_valid:
-                some = supports[start - first : stop - first]
-                changed += self._count([seat], start, [some], response.confirmed, now_s)
+                some, id = supports[start - first : stop - first], self._first_id + start
+                changed += self._count(whole._replace(first_id=id, supports=[some]), now_s)
             else:
                 changed += self._drop(seat, NodeState.FAILED, start, stop, now_s)
             start = stop
         return self._review(changed, now_s)
 
-    def take_valid(
-        self, seats: Sequence[int], blocks: Blocks, is_confirmed: bool, now_s: float, start: int = 0
-    ) -> Step:
-        """Like `take`, for several seats' replies to the same questions, all found to be valid."""
-        changed = self._count(seats, start, blocks, is_confirmed, now_s) if seats else ()
+    def take_valid(self, blocks: Blocks, now_s: float) -> Step:
+        """Like `take`, for the replies of one or more nodes that have been found valid."""
+        changed = self._count(blocks, now_s)
         return self._review(changed, now_s) if changed else NOTHING
 
-    def _count(
-        self, seats: Sequence[int], start: int, blocks: Blocks, is_confirmed: bool, now_s: float
-    ) -> list[_Run]:
+    def _count(self, blocks: Blocks, now_s: float) -> list[_Run]:
         """Returns the runs that may have passed a point."""
-        panel, changed, count, timers = self.panel, [], len(blocks[0]), self._timers
+        start, count = blocks.first_id - self._first_id, len(blocks.supports[0])
+        panel, changed, timers = self.panel, [], self._timers
         names, replies, wait_ms = panel.names, self._replies, (now_s - self.due_s) * 1000
         width, is_whole = len(names), count == len(self._choices)
         for run in self._runs if is_whole else self._runs_of(start, start + count):
-            pending, states, waits_ms, heard = run.pending, run.states, run.waits_ms, []
+            pending, states, waits_ms, heard = run.pending, run.states, run.waits_ms, {}
             first, stop, is_part = run.start * width, run.stop * width, run.stop - run.start < count
-            for seat, block in zip(seats, blocks, strict=True):
+            for seat, block, came_s in zip(*blocks[2:], strict=True):
                 if seat in pending:
                     pending.remove(seat)
                     own = block[run.start - start : run.stop - start] if is_part else block
                     replies[first + seat : stop : width] = own
                     states[seat], waits_ms[seat] = _REPLIED, wait_ms
-                    heard.append(names[seat])
+                    run.came_s[seat] = heard[names[seat]] = came_s
             if not heard:
                 continue
             run.replied += len(heard)
-            run.confirmed += len(heard) * is_confirmed
+            run.confirmed += len(heard) * blocks.is_confirmed
             if panel.epoch > 0:
-                timers.receive(heard, self.sent_s, now_s)
+                timers.receive(heard, self.sent_s)
                 if timers.overdue or timers.stalled:
                     for name in (timers.overdue | timers.stalled).intersection(heard):
-                        self._forgive(name, run, now_s)
+                        self._forgive(name, run, heard[name])
             is_news = run.awaited not in pending or 0 <= run.few - len(pending) < len(heard)
             may_settle = is_news and run.replied >= panel.quorum
             if may_settle or 0 <= run.replied - panel.nearly_all < len(heard) or not pending:
@@ -304,7 +303,7 @@ class Batch:
             run.states[seat] = state
             run.pending.remove(seat)
             if state is not NodeState.LOST:
-                run.waits_ms[seat] = (now_s - self.due_s) * 1000
+                run.waits_ms[seat], run.came_s[seat] = (now_s - self.due_s) * 1000, now_s
         return changed
 
     def _wake(self, now_s: float) -> Step:
@@ -458,9 +457,8 @@ class Batch:
         if run.usual_delay_s is None:
             if run.replied < panel.quorum:
                 return math.inf  # it is not among the last
-            heard = zip(panel.names, run.waits_ms, strict=True)
-            delays_s = sorted(ms / 1000 - timers.of(n).best_s for n, ms in heard if ms is not None)
-            run.usual_delay_s = delays_s[panel.nearly_all - 1]
+            asked_s = timers.as_if_asked_s(panel.names, run.came_s)
+            run.usual_delay_s = sorted(asked_s)[panel.nearly_all - 1] - self.due_s
         delay_s = max(run.usual_delay_s - (self.sent_s - self.due_s), 0)
         return max(due_s, self.sent_s + best_s + with_grace_s(delay_s, panel.deadline_s))
 

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import compress
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 import msgspec
 from msgspec.structs import replace
@@ -33,6 +34,7 @@ from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.nodes.reply_timers import ReplyTimers
+from concordance.hub.nodes.routes import Route, route_to
 from concordance.reading.questions import Read
 from concordance.wire.messages import (
     CALIBRATION,
@@ -43,7 +45,7 @@ from concordance.wire.messages import (
     Replies,
     Reply,
 )
-from concordance.wire.pump import Owed, Pump
+from concordance.wire.pump import Blocks, Owed, Pump
 from concordance.wire.sealed_names import SEAL_BYTES
 
 _MAX_BATCH_BYTES = 1 << 20
@@ -101,6 +103,7 @@ class Fanout:
         self._unsent: dict[tuple[Panel, tuple[str, ...], bool], list[_Asking]] = {}
         self._unsent_bytes = 0
         self._send_is_due = False
+        self._routes = WeakKeyDictionary[Panel, Route]()
         self._by_number: dict[int, _Flight] = {}
         self._by_question: dict[int, _Flight] = {}
         links.on_messages, links.on_lost = self._take, self._lose
@@ -231,17 +234,16 @@ class Fanout:
                 if (step := flight.batch.take(name, each, now_s)) is not NOTHING:
                     self._follow(flight, step, now_s)
 
-    def _take_blocks(
-        self, first_id: int, is_confirmed: bool, seats: list[int], blocks: list[list[bytes]]
-    ) -> None:
-        if (flight := self._by_question.get(first_id)) is None:
+    def _take_blocks(self, blocks: Blocks) -> None:
+        if (flight := self._by_question.get(blocks.first_id)) is None:
             return
         batch, now_s, names = flight.batch, time.monotonic(), flight.batch.panel.names
         if unheeded := self._links.unheeded():
-            counts = [names[seat] not in unheeded for seat in seats]
-            seats, blocks = [*compress(seats, counts)], [*compress(blocks, counts)]
-        self.admission.note_round_trip([names[seat] for seat in seats], now_s - batch.due_s)
-        if (step := batch.take_valid(seats, blocks, is_confirmed, now_s)) is not NOTHING:
+            counts = [names[seat] not in unheeded for seat in blocks.seats]
+            lists: list[Any] = [[*compress(each, counts)] for each in blocks[2:]]
+            blocks = Blocks(blocks.first_id, blocks.is_confirmed, *lists)
+        self.admission.note_round_trip([names[seat] for seat in blocks.seats], now_s - batch.due_s)
+        if blocks.seats and (step := batch.take_valid(blocks, now_s)) is not NOTHING:
             self._follow(flight, step, now_s)
 
     def _joined(self, messages: list[Any]) -> list[Any]:
@@ -324,9 +326,11 @@ class Fanout:
             left_s = max(step.wake_at_s - time.monotonic(), 0)
             flight.timer = self._loop.call_later(left_s, self._wake, flight, step.wake_at_s)
 
-    def _note_sent(self, flight: _Flight, moment: int, ago_s: float = 0) -> None:
+    def _note_sent(self, flight: _Flight, moment: int, began_s: float, sent_s: float) -> None:
+        if flight.batch.panel.epoch > 0:
+            self._batching.note_writing(sent_s - began_s)
         if moment == flight.moment:
-            self._handle(flight, Moment.SENT, time.monotonic() - ago_s)
+            self._handle(flight, Moment.SENT, sent_s)
 
     def _wake(self, flight: _Flight, due_s: float) -> None:
         now_s = max(time.monotonic(), due_s)  # the loop's timers are rounded to a millisecond
@@ -347,26 +351,22 @@ class Fanout:
         questions = msgspec.Raw(_encode([each.question for each in asked]))
         terms = int(time.monotonic() * 1000), panel.deadline_ms, questions, panel.catalogue_digest
         plain = Questions(panel.epoch, "", *terms, 0, panel.reach, True, False, int(time.time()))
-        batches = plain, replace(plain, report=flight.number)  # like the next two, by `has_report`
-        pumped: tuple[list[Any], ...] = [], []
+        batches = plain, replace(plain, report=flight.number)  # like `allowed`, by `has_report`
         support_bytes = sum(panel.largest_reply_bytes(each.candidates) for each in asked)
         allowed = [(len(asked) + more, support_bytes, panel.deadline_s) for more in (0, 1)]
-        lines, seats, scorers = self._pump.lines, panel.seats, panel.encoded_scorers
-        for name in names:
-            link, seat = links[name], seats[name]
-            if panel.numbering:
-                link.explain(panel.numbering)
-            channel, has_report = link.channel, link.runs_plugin and name not in panel.muted
-            if lines and (line := lines.get(channel)):
-                channel.flush()
-                pumped[has_report].append((line, seat, scorers[seat]))
-            else:
-                channel.send_now(replace(batches[has_report], fingerprint=panel.scorer_at(seat)))
-                channel.allow(*allowed[has_report])
-        first_id = min(flight.questions)
+        route = self._routes.get(panel)
+        if route is None or route.links is not links or route.names != names:
+            route = self._routes[panel] = route_to(panel, links, names, self._pump)
+        if numbering := panel.numbering:
+            for name in names:
+                links[name].explain(numbering)
+        for link, scorer, has_report in route.on_the_loop:
+            link.channel.send_now(replace(batches[has_report], fingerprint=scorer))
+            link.channel.allow(*allowed[has_report])
         limits = [(each.candidates, panel.most_named(each.candidates)) for each in asked]
-        owed = partial(Owed, first_id, array("I", itertools.chain(*limits)))
-        for batch, addressees, allowance in zip(batches, pumped, allowed, strict=True):
+        owed = partial(Owed, min(flight.questions), array("I", itertools.chain(*limits)))
+        for batch, addressees, allowance in zip(batches, route.pumped, allowed, strict=True):
             if addressees:
+                self._links.board.flush()  # what was queued for them comes first
                 self._pump.ask(batch, addressees, owed(*allowance))
-        self._pump.when_sent(partial(self._note_sent, flight, flight.moment))
+        self._pump.when_sent(partial(self._note_sent, flight, flight.moment, time.monotonic()))

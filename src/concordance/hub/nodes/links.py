@@ -24,7 +24,7 @@ from concordance.hub.waiting import Changes
 from concordance.wire.activation import Activation, verify
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
-from concordance.wire.channel import WITH_NODE, Channel
+from concordance.wire.channel import WITH_NODE, Board, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
@@ -147,9 +147,10 @@ class NodeLinks:
         self._takeovers = defaultdict[str, Bucket](
             lambda: Bucket(1 / _TAKEOVER_EVERY_S, _TAKEOVERS)
         )
-        self._fit = WeakKeyDictionary[Panel, tuple[object, list[tuple[str, Link]]]]()
+        self._fit = WeakKeyDictionary[Panel, tuple[object, dict[str, Link]]]()
         self._last_opened_s = 0.0
         self._fewest = 0  # the fewest links since the last `wait_for_returning`
+        self.board = Board()
         self.by_name: dict[str, Link] = {}
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
@@ -191,17 +192,20 @@ class NodeLinks:
             self.changes.notify()
             await self._orders.changes.next()
 
-    def present(self, panel: Panel) -> dict[str, Link]:
-        """The nodes that a question would go to now. The rest are missing from the start."""
-        state = self.changes.count, self.quarantined, self.pins.may_ask
+    def present(self, panel: Panel) -> Mapping[str, Link]:
+        """The nodes that a question would go to now. The rest are missing from the start.
+
+        It gives the same object until anything changes.
+        """
+        state = self.changes.count, self.quarantined, self.pins.may_ask, self.board.changes
         if (known := self._fit.get(panel)) is None or known[0] != state:
             terms = panel.replay_key, panel.catalogue_digest
             members = zip(panel.names, panel.fingerprints, strict=True)
             passes = (None, PROVING) if panel.has_reserve else (None,)
             fit = [name for name, own in members if self._unfitness(name, own, *terms) in passes]
-            fit = [name for name in fit if name not in panel.suspended]
-            known = self._fit[panel] = state, [(name, self.by_name[name]) for name in fit]
-        return {name: link for name, link in known[1] if link.channel.responsive}
+            links = ((name, self.by_name[name]) for name in fit if name not in panel.suspended)
+            known = self._fit[panel] = state, {name: e for name, e in links if e.channel.responsive}
+        return known[1]
 
     def pinned(self, number: int) -> set[str]:
         """The linked nodes that have pinned at least this epoch."""
@@ -353,7 +357,7 @@ class NodeLinks:
         self.check_revocation(peer)
         account = peer.key if peer.is_applying or peer.role != "node" else peer.name
         self._meters[account].check_overhead(time.monotonic())
-        channel.meter = self._meters[account]
+        channel.meter, channel.board = self._meters[account], self.board
         waiting = [e for e in self._unopened[account] if not (e.version or e.close_reason)]
         if len(waiting) >= _MOST_UNOPENED:
             waiting.pop(0).close("dialled again before its hello")

@@ -4,10 +4,9 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from functools import cached_property
 from typing import NamedTuple
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
@@ -66,11 +65,6 @@ class Panel:
         reader = self.readers.get(self.names[seat])
         return f"{self.fingerprints[seat]} {reader}" if reader else self.fingerprints[seat]
 
-    @cached_property
-    def encoded_scorers(self) -> list[bytes]:
-        """Each `scorer_at`, as it is sent."""
-        return [msgpack.encode(self.scorer_at(seat)) for seat in range(len(self.names))]
-
     def reading_of(self, question: str) -> Read:
         """What its members are given or, if they all read text, what they make of it."""
         return read_question(question, READER if self.readers else BY_NODES)
@@ -83,6 +77,12 @@ class Panel:
     def seats_of(self, names: Iterable[str]) -> list[int]:
         """These members' seats, in order."""
         return sorted(map(self.seats.__getitem__, names))
+
+    def silent_in(self, replies: Sequence[bytes | None]) -> list[str]:
+        """The members that have none of these. It takes no step in Python for the others."""
+        seat = -1
+        seats = [seat := replies.index(None, seat + 1) for _ in range(replies.count(None))]
+        return [self.names[each] for each in seats]
 
     def choices(self, listed: Sequence[str]) -> int:
         """How many candidates a question with this list is scored on."""
@@ -156,10 +156,7 @@ class Outcome(Struct, frozen=True):
     def without_reply(self) -> list[str]:
         """The members, muted ones too, that the question went without."""
         replies = self.with_muted() if self.answerable else self.replies
-        if None not in replies:
-            return []
-        pairs = zip(self.panel.names, replies, strict=True)
-        return [name for name, each in pairs if each is None and name not in self.panel.suspended]
+        return [name for name in self.panel.silent_in(replies) if name not in self.panel.suspended]
 
     def with_muted(self) -> list[bytes | None]:
         """`counted`, and the replies that muted nodes sent after the answer."""

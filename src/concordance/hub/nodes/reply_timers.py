@@ -6,7 +6,7 @@ lengthen no timer but its own. One that is far slower than the rest counts as st
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import compress
 from typing import NamedTuple
 
@@ -64,6 +64,7 @@ class ReplyTimers:
         self._sampled_s: list[float] = []
         self._timers: dict[str, tuple[float, float]] = {}
         self._distances: dict[str, int] = {}  # the least times ever, in steps, so that order lasts
+        self._order: tuple[list[str], dict[str, int], list[str]] = [], {}, []  # the last one
         self._untimed = Timer(0, math.inf)  # for a new link
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
@@ -93,10 +94,9 @@ class ReplyTimers:
 
     def farthest_first(self, names: list[str]) -> list[str]:
         """The order in which to write, so that far replies travel while the rest is written."""
-        distances = self._distances
-        return (
-            sorted(names, key=lambda n: -distances.get(n, 0)) if any(distances.values()) else names
-        )
+        if self._order[:2] != (names, distances := self._distances):
+            self._order = names, dict(distances), sorted(names, key=lambda n: -distances.get(n, 0))
+        return self._order[2]
 
     def usual_waits_s(self) -> dict[str, float]:
         """The median of each node's recent waits."""
@@ -114,10 +114,15 @@ class ReplyTimers:
         """The node's timer, as of the last refresh."""
         return Timer(*self._timers.get(name, self._untimed))
 
-    def receive(self, names: Sequence[str], sent_s: float, now_s: float) -> None:
-        """These nodes have responded to a question that was sent at `sent_s`."""
-        rows, counts, sampled_s, took_s = self._rows, self._counts, self._sampled_s, now_s - sent_s
-        for name in names:
+    def as_if_asked_s(self, names: Sequence[str], came_s: Mapping[int, float]) -> list[float]:
+        """When each of these seats' responses came, less its node's best time."""
+        timer, untimed = self._timers.get, self._untimed
+        return [at_s - timer(names[seat], untimed)[0] for seat, at_s in came_s.items()]
+
+    def receive(self, came_s: Mapping[str, float], sent_s: float) -> None:
+        """These nodes have responded, at these times, to a question that was sent at `sent_s`."""
+        rows, counts, sampled_s = self._rows, self._counts, self._sampled_s
+        for name, at_s in came_s.items():
             if (row := rows.get(name)) is None:
                 row = rows[name] = len(rows)
                 self._times_s = np.vstack([self._times_s, np.full(_SAMPLES, math.inf)])
@@ -125,9 +130,9 @@ class ReplyTimers:
                 sampled_s.append(-math.inf)
             # A stall delays every question that is sent during it, and must count only once.
             if sent_s > sampled_s[row]:
-                self._times_s[row, counts[row] % _SAMPLES] = took_s
+                self._times_s[row, counts[row] % _SAMPLES] = at_s - sent_s
                 counts[row] += 1
-                sampled_s[row] = now_s
+                sampled_s[row] = at_s
 
     def note_report(self, name: str, now_s: float) -> None:
         """A plug-in's node has reported its load."""
