@@ -170,6 +170,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A hub on several cores](hub-cores.md)
 - [Where forty nodes' processor time goes](node-speed.md)
 - [What a node spends on each waking](node-wakes.md)
+- [A node repeats itself natively](habits.md)
 - [What makes the slowest answers](the-tail.md)
 - [A thread for the nodes' sockets, and what sets the wait](pump.md)
 - [A second reading of the pump: dripped bytes, and links that were not freed](pump-second-reading.md)

@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import astuple
 
+from concordance.node.habits import Habits
 from concordance.node.job import Job
 from concordance.node.record.entries import DECLINED, Asked, Names
 from concordance.node.record.erasing import ALIKE_S
@@ -96,6 +97,7 @@ class Intake:
         self._consider = consider
         self._handle = handle
         self.at_once_for: Callable[[OpenScorer, bool], AtOnce | None] = lambda *_: None
+        self.habits, self.forms_habits = Habits(), False
         self.has_room_for: Callable[[OpenScorer, Hashable], bool] = lambda *_: False
 
     def completed(self, terms: Terms, is_live: bool) -> Terms:
@@ -140,13 +142,30 @@ class Intake:
                 else:
                     terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
                 self.taken += len(sent)
+                if self.forms_habits and len(sent) == len(ids):
+                    self._learn(terms, batch, asked, now_s * 1000.0 - batch.sent_ms - queued_ms)
         if len(sent) < len(ids):
+            self.habits.forget()  # later batches must take their turns behind these
             expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
             rest = list(enumerate(zip(questions, lists, strict=True)))[len(sent) :]
             sent += [None] * len(rest)
             if self._recorder is not None:
                 self._recorder.note_unfinished(asked, names, expires_s)
             self._make_jobs(terms, batch, rest, asked, expires_s, is_prompt=is_prompt)
+
+    def _learn(self, terms: Terms, batch: Questions, entry: Asked, least_lag_ms: float) -> None:
+        """Only the plainest batches leave a habit: live ones, for the built-in ranker."""
+        is_plain = (
+            batch.takes_blocks and terms.has_findings and not (batch.report or terms.keeps_text)
+        )
+        if not (is_plain and batch.epoch > CALIBRATION and terms.scorer and self._recorder):
+            return
+        score, appending = terms.scorer.native_replies, self._recorder.appending(terms.names)
+        if score and appending:
+            most_lag_ms = least_lag_ms + _BACKLOG_SHARE * batch.deadline_ms
+            self.habits.learn(
+                terms.channel, batch, entry, terms.confirmed, most_lag_ms, score, appending
+            )
 
     def _make_jobs(
         self,

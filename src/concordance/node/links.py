@@ -204,6 +204,7 @@ class HubLinks:
     def closed(self, channel: Channel) -> None:
         """Forgets a link that has ended."""
         self._links.pop(channel, None)
+        self.intake.habits.forget()
         self._catalogues.lose(channel)
         if self._giver:
             self._giver.closed(channel)
@@ -256,6 +257,7 @@ class HubLinks:
 
     def _forget_terms(self) -> None:
         """All that they rest on changes only by a hub's message, or else shows in the standing."""
+        self.intake.habits.forget()
         for link in self._links.values():
             link.terms = None
 

@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from concordance.errors import ConcordanceError
 from concordance.node.config import NodeConfig
+from concordance.node.habits import Habits
 from concordance.node.links import HubLinks
 from concordance.node.record.recorder import Recorder
 from concordance.node.workers import Workers
@@ -63,13 +64,19 @@ class NodeMetrics(Collector):
         for name, summary, value in self._gauges():
             yield GaugeMetricFamily(_PREFIX + name, summary, value=value)
         workers = list(self._workers.values())
+        intake = self._links.intake
+        scorers: list[Workers | Habits] = [*workers, intake.habits]
         for name, summary, value in (
-            ("questions_taken", "Questions given to the scorer.", self._links.intake.taken),
-            ("questions_declined", "Questions declined in time.", self._links.intake.declined),
-            ("questions_scored", "Questions that got scores.", sum(w.scored for w in workers)),
+            (
+                "questions_taken",
+                "Questions given to the scorer.",
+                intake.taken + intake.habits.scored,
+            ),
+            ("questions_declined", "Questions declined in time.", intake.declined),
+            ("questions_scored", "Questions that got scores.", sum(w.scored for w in scorers)),
             ("questions_unrecorded", "Questions that the record lacks.", self._recorder.unrecorded),
             ("scorer_failures", "Calls that failed.", sum(w.failures for w in workers)),
-            ("scorer_seconds", "Time spent in the scorer.", sum(w.scoring_s for w in workers)),
+            ("scorer_seconds", "Time spent in the scorer.", sum(w.scoring_s for w in scorers)),
         ):
             yield CounterMetricFamily(_PREFIX + name, summary, value=value)
 

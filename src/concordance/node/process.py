@@ -28,6 +28,7 @@ from concordance.wire.channel import Handler
 from concordance.wire.consortium import HubEntry
 from concordance.wire.dialling import keep_linked
 from concordance.wire.messages import Capacity
+from concordance.wire.stream import watch_sessions
 from concordance.wire.tls import Credentials
 
 _LOOK_AT_CERTIFICATE_S = 0.5
@@ -91,6 +92,7 @@ class Node:
         links = HubLinks(config.consortium, book, *parts, self._deposits, giver)
         links.intake.has_room_for = lambda each, share: self._workers_for(each).has_room_for(share)
         links.intake.at_once_for = self.at_once_for
+        links.intake.forms_habits = type(self) is Node and watch_sessions()
         with self._metrics(links), self._recorder.running():
             await self._serve(links, book, stopping)
 

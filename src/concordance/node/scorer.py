@@ -2,7 +2,7 @@
 
 import hashlib
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -131,6 +131,11 @@ class OpenScorer:
         if self.catalogue is None and self._built_in:
             return self._built_in.reply_if_prepared(texts[at], lists[at], self.reach)
         return self.replies([(texts[at], lists[at])]) if self.is_prepared(lists[at]) else []
+
+    @cached_property
+    def native_replies(self) -> Callable[[list[bytes]], list[bytes]] | None:
+        """What replies to packed findings with no Python, if it is the built-in ranker."""
+        return self.ranker.replier(self.reach) if type(self.ranker) is CatalogueRanker else None
 
     @cached_property
     def takes_findings(self) -> bool:

@@ -15,11 +15,12 @@ import threading
 import time
 import weakref
 import zlib
+from array import array
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import msgspec
 
@@ -54,8 +55,23 @@ class _OpenFile:
         self.name = str(path)
         self.descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         weakref.finalize(self, os.close, self.descriptor)
-        self.size = 0  # of its whole frames
+        self.size = memoryview(array("q", [0]))  # of its whole frames, where native code can add
         self.names: set[int] = set()  # that it holds
+
+
+class Appending(NamedTuple):
+    """Lets native code add frames to the newest file, while that is as `append` would want it."""
+
+    owner: object  # of the descriptor
+    descriptor: int
+    path: bytes
+    name: str  # for `unsynced`
+    size: memoryview
+    full_size: int
+    acquire: Callable[[bool], bool]
+    release: Callable[[], None]
+    unsynced: set[str]
+    checksum: Callable[[bytes], int]
 
 
 class RecordFiles:
@@ -73,7 +89,7 @@ class RecordFiles:
         """Writes all these entries, and the names that they use, or raises `OSError`."""
         with self._appending:
             file = self._current()
-            data, lacking = bytearray(b"" if file.size else self._opening), set()
+            data, lacking = bytearray(b"" if file.size[0] else self._opening), set()
             for each in names:
                 if each.number not in file.names:
                     lacking.add(each.number)
@@ -88,11 +104,19 @@ class RecordFiles:
                     done += os.write(file.descriptor, data[done:])
             except OSError:
                 with suppress(OSError):
-                    os.ftruncate(file.descriptor, file.size)
+                    os.ftruncate(file.descriptor, file.size[0])
                 raise
-            file.size += done
+            file.size[0] += done
             file.names |= lacking
             self._unsynced.add(file.name)
+
+    def appending(self, names: Names) -> Appending | None:
+        """For entries that use these names, if the newest file has them."""
+        if (file := self._file) is None or names.number not in file.names:
+            return None
+        own = file, file.descriptor, os.fsencode(file.name), file.name, file.size
+        lock = self._appending.acquire, self._appending.release
+        return Appending(*own, self._max_bytes // _FILES, *lock, self._unsynced, zlib.crc32)
 
     def sync(self) -> None:
         """Flushes all that was appended to the disk."""
@@ -139,13 +163,13 @@ class RecordFiles:
     def _close(self, name: str) -> None:
         with self._appending:
             if self._file and self._file.name == name:
-                self._file = None
+                self._file.size[0], self._file = -1, None  # which also ends any `Appending`
 
     def _current(self) -> _OpenFile:
         """A new file, if the last is full or closed, or someone has moved or changed it."""
         file, file_bytes = self._file, self._max_bytes // _FILES
         try:
-            if file and os.stat(file.name).st_size == file.size < file_bytes:  # noqa: PTH116
+            if file and os.stat(file.name).st_size == file.size[0] < file_bytes:  # noqa: PTH116
                 return file
         except FileNotFoundError:
             pass

@@ -34,7 +34,7 @@ from concordance.node.record.entries import (
     Sent,
 )
 from concordance.node.record.erasing import Eraser
-from concordance.node.record.files import Dated, RecordFiles
+from concordance.node.record.files import Appending, Dated, RecordFiles
 from concordance.node.record.refilling import MARK_EVERY_S, Refilling
 
 log = logging.getLogger(__name__)
@@ -94,6 +94,11 @@ class Recorder:
         elif type(entry) is Asked:
             self.unrecorded += len(entry.sent)
         return True
+
+    def appending(self, names: Names) -> Appending | None:
+        """For native code, if `note` would now write an entry with these names at once."""
+        is_direct = self.config.required and not (self._error or self.is_failing)
+        return self._files.appending(names) if is_direct else None
 
     def note_one(self, batch: Asked, names: Names, at: int, sent: Sent) -> bool:
         """Like `note`, for one question of an unfinished batch. None gets a second line."""

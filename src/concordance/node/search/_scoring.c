@@ -44,7 +44,9 @@ static int as_rarities(PyObject *tuple, Rarities *known)
 static int as_text(PyObject *tuple, Corpus *text)
 {
     Bytes terms, marks;
-    if (!PyArg_Parse(tuple, "(O&O&)", as_bytes, &terms, as_bytes, &marks))
+    if (PyBytes_Check(tuple) && as_bytes(tuple, &terms)) /* packed findings */
+        marks = (Bytes){(char *)terms.items + terms.size / 5 * 4, terms.size / 5};
+    else if (!PyArg_Parse(tuple, "(O&O&)", as_bytes, &terms, as_bytes, &marks))
         return 0;
     *text = (Corpus){terms.items, marks.items, .term_count = Py_MIN(terms.size / 4, marks.size)};
     return 1;
@@ -324,7 +326,7 @@ static PyObject *replies(PyObject *module, PyObject *arguments)
     PyObject *texts;
     Py_ssize_t count;
     int reach;
-    if (!PyArg_ParseTuple(arguments, "O&O!ni", from_capsule, &ranker, &PyList_Type, &texts, &count, &reach))
+    if (!PyArg_ParseTuple(arguments, "O&niO!", from_capsule, &ranker, &count, &reach, &PyList_Type, &texts))
         return NULL;
     if (ranker->size > PLACES || (count = Py_MIN(count, (Py_ssize_t)ranker->size)) < 1)
         return refuse("a reply can't name so many conditions, or so few");

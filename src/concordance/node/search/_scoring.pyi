@@ -41,8 +41,8 @@ def ranker(parts: tuple[_Rarities, _Postings, bytes, _Fit | None, _Scale], /) ->
 def best(ranker: _Ranker, question: _Text, count: int, /) -> tuple[list[int], list[float]]:
     """The best conditions' places and weights, best first. The question decides among equals."""
 
-def replies(ranker: _Ranker, questions: list[_Text], count: int, reach: int, /) -> list[bytes]:
-    """What `reply_to` would make of each one's `best`."""
+def replies(ranker: _Ranker, count: int, reach: int, asked: list[_Text | bytes], /) -> list[bytes]:
+    """What `reply_to` would make of each one's `best`. Bytes are packed findings."""
 
 def reply(weights: list[float], reach: int, /) -> bytes:
     """The same for what `weigh_list` gave."""

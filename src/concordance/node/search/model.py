@@ -10,7 +10,8 @@ of a condition's chance, up to a constant, is the sum of:
 """
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -85,4 +86,8 @@ class CatalogueRanker:
 
     def replies(self, questions: Sequence[str | bytes], reach: int) -> list[bytes]:
         """The levels of those, as a node sends them."""
-        return _scoring.replies(self._ranker, self._read(questions), MOST_NAMED, reach)
+        return self.replier(reach)(self._read(questions))
+
+    def replier(self, reach: int) -> Callable[[list[Any]], list[bytes]]:
+        """All of `replies` for packed findings. A node calls it directly, so it must stay so."""
+        return partial(_scoring.replies, self._ranker, MOST_NAMED, reach)
