@@ -5,13 +5,15 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Hashable, Mapping
 from dataclasses import replace
+from functools import lru_cache
 from typing import TypeVar
 
-from concordance.client.errors import NotSent, Refusal, Unreachable
+from concordance.client.errors import NotSent, Overloaded, Refusal, Unreachable
 from concordance.client.lagging import Lagging
 from concordance.client.liveness import WatchedHub
 from concordance.client.profile import Profile, check_url
 from concordance.client.racing import Failure, Race, most_telling
+from concordance.client.restraint import Restraint
 from concordance.client.transport import Request, Transport, decode
 
 Body = TypeVar("Body")
@@ -23,6 +25,7 @@ _BRIEF_SILENCE_S = 2.0  # the same, when other hubs have their own replies to gi
 _HEDGE_AFTER_S = 5.0
 _CALL_LIMIT_S = 120.0
 _MOST_UNREADY = 3  # hubs that a question asks before it waits for the epoch
+_MOST_RESTRAINTS = 256
 _NEVER_S = 365 * 86_400.0
 
 
@@ -34,6 +37,7 @@ class Hubs:
         self._hubs = [WatchedHub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
         self._by_url = {hub.url: hub for hub in self._hubs}  # and any replica that one has named
         self._lagging = Lagging(self._hubs)
+        self._restraint = lru_cache(_MOST_RESTRAINTS)(lambda token, path: Restraint())
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
     async def close(self) -> None:
@@ -68,14 +72,25 @@ class Hubs:
 
     async def ask(self, request: Request, kind: type[Body], hedge_after_s: float) -> Body:
         """As `any`, for a question. Their waits are alike, so they show which hub lags."""
-        hubs, started_s = self._in_order(self._lagging.standings()), time.monotonic()
+        hubs = self._in_order(self._lagging.standings())
         has_others = self._lagging.has_any_out()  # a lone question adds little load
+        restraint = self._restraint(request.token, request.path)
+        request.unsent = await restraint.let_go(
+            request.question_id,
+            are_full=has_others and hubs[0].is_full,  # the best of them
+            are_backed_up=hubs[0].is_backed_up,
+        )
+        started_s = time.monotonic()
         hedge_after_s = min(hedge_after_s, self._lagging.note_asked(hubs[0]))
         race = Race(hubs, request, _SILENCE_S, hedge_after_s, _MOST_UNREADY, spares_full=has_others)
         try:
             body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
+        except Overloaded as refusal:
+            restraint.note_refusal(refusal.problem)
+            raise
         finally:
             self._lagging.note_ended(hubs[0])
+        restraint.note_answer()
         self._lagging.note_wait(hubs[0], time.monotonic() - started_s, race.winner is hubs[0])
         return race.value if isinstance(race.value, kind) else decode(body, kind)
 

@@ -62,6 +62,11 @@ class WatchedHub:
         share = self._refused_share
         return share > _FULL_SHARE and time.monotonic() < self._refused_s + _FULL_FOR_S
 
+    @property
+    def is_backed_up(self) -> bool:
+        """Whether it is refusing for load, and calls have long waited for connections to it."""
+        return self._transport.is_backed_up(self.url)
+
     def note_outcome(self, *, is_overloaded: bool) -> None:
         """It has answered a request, or refused it for load."""
         self._refused_share += (is_overloaded - self._refused_share) / _OUTCOMES_REMEMBERED
@@ -73,7 +78,7 @@ class WatchedHub:
         if self.silent:
             self._keep_watch()  # nothing else would notice its return
             return 2
-        return self.is_full or time.monotonic() < self._demoted_until_s
+        return self.is_full or self.is_backed_up or time.monotonic() < self._demoted_until_s
 
     def demote(self) -> None:
         """It failed where another hub succeeded, so it goes last for a while."""

@@ -18,6 +18,7 @@ KEEP_ALIVE_S = 4
 FIRST_CONNECTIONS = 24
 NEW_CONNECTION_EVERY_S = 0.015
 PAUSE_AFTER_OVERLOAD_S = 1.0
+_BACKED_UP_S = 0.1
 
 
 class Pacer:
@@ -26,9 +27,16 @@ class Pacer:
     def __init__(self) -> None:
         self._busy = 0
         self._idle_since_s: deque[float] = deque()
-        self._waiting: deque[asyncio.Future[None]] = deque()
+        self._waiting: deque[tuple[float, asyncio.Future[None]]] = deque()  # each with its start
         self._growth: asyncio.TimerHandle | None = None
         self._paused_until_s = 0.0
+
+    @property
+    def is_backed_up(self) -> bool:
+        """Whether calls have waited for long, and no more connections may be opened for them."""
+        if not self._waiting:
+            return False
+        return self._waiting[0][0] + _BACKED_UP_S < time.monotonic() < self._paused_until_s
 
     async def enter(self) -> None:
         """Waits for a place. The caller must then `leave`."""
@@ -39,7 +47,7 @@ class Pacer:
         if self._busy < FIRST_CONNECTIONS:
             self._busy += 1
             return
-        self._waiting.append(turn := asyncio.Future[None]())
+        self._waiting.append((time.monotonic(), turn := asyncio.Future[None]()))
         self._grow_later()
         try:
             await turn
@@ -62,7 +70,7 @@ class Pacer:
 
     def _admit(self) -> bool:
         while self._waiting:
-            if not (turn := self._waiting.popleft()).cancelled():
+            if not (turn := self._waiting.popleft()[1]).cancelled():
                 self._busy += 1
                 turn.set_result(None)
                 return True

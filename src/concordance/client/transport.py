@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import socket
 import ssl
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,7 +21,7 @@ from concordance.client.errors import ConnectionBroke, NotSent, Unreachable, ref
 from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
 from concordance.wire.api import PREFER_PROCESSING, Answer, AnswerOrLeads, Leads, Problem
-from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER
+from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER, UNSENT_HEADER
 from concordance.wire.keepalive import keep_alive
 
 Body = TypeVar("Body")
@@ -42,6 +43,7 @@ class Request:
     is_long: bool = False  # the hub is asked to keep the connection busy until it replies
     reply: type | None = None  # a success of any other kind is not a hub's, and another is asked
     question_id: str = ""
+    unsent: Sequence[str] = ()  # see restraint.py
 
 
 class Transport:
@@ -53,6 +55,11 @@ class Transport:
         except OSError as error:
             raise ProfileError(f"can't use ca_file {ca_file}: {error.strerror}") from None
         self._keeper: asyncio.Task[None] | None = None
+        self._routes: dict[str, tuple[dict[str, Any], Pacer]] = {}
+
+    def is_backed_up(self, url: str) -> bool:
+        """Whether calls have long waited for connections to a hub that is refusing for load."""
+        return url in self._routes and self._routes[url][1].is_backed_up
 
     async def exchange(self, url: str, request: Request) -> Reply:
         """The reply's status and body. It sets no time limit: callers watch the hub instead."""
@@ -116,7 +123,7 @@ class Transport:
     def _session(self) -> aiohttp.ClientSession:
         self._leave_other_loop()
         if self._keeper is None or self._keeper.cancelling():
-            self._routes: dict[str, tuple[dict[str, Any], Pacer]] = {}
+            self._routes = {}
             self._open = aiohttp.ClientSession(
                 connector=_Connector(
                     limit=0, ssl=self._tls, keepalive_timeout=KEEP_ALIVE_S, socket_factory=_socket
@@ -192,6 +199,8 @@ def _headers(request: Request) -> dict[str, str]:
         headers["Authorization"] = f"Bearer {request.token}"
     if request.method in ("PUT", "DELETE"):  # aiohttp sends these again if the connection breaks
         headers["Idempotency-Key"] = secrets.token_hex(16)
+    if request.unsent:
+        headers[UNSENT_HEADER] = ",".join(request.unsent)
     if request.question_id:
         headers[QUESTION_HEADER] = request.question_id
     if request.is_long:

@@ -10,6 +10,8 @@ from collections.abc import Mapping
 
 CALL_HEADER = "concordance-call"
 QUESTION_HEADER = "concordance-question"
+UNSENT_HEADER = "concordance-unsent"  # ids of questions that the caller refused itself, for load
+MOST_UNSENT = 32  # in one request, with commas between them
 NO_PATIENT = "test"  # in place of a question's id: no diagnosis will come, so it is never sampled
 _ID = re.compile(r"[\w-]{1,64}", re.ASCII)
 

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER
+from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER, UNSENT_HEADER
 
 MAX_HEAD_BYTES = 64 << 10
 MAX_HEADERS = 100
@@ -28,7 +28,8 @@ _BLANK_LINE = b"\r\n\r\n"
 _HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 # As the client writes them. They are new in every question.
 _IDS = re.compile(
-    rf"\r\n{QUESTION_HEADER}: ([\w.-]+)\r\n{CALL_HEADER}: (\w+)(?=\r\n[\w\r])".encode()
+    rf"\r\n(?:{UNSENT_HEADER}: ([\w.,-]+)\r\n)?{QUESTION_HEADER}: ([\w.-]+)"
+    rf"\r\n{CALL_HEADER}: (\w+)(?=\r\n[\w\r])".encode()
 )
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 
@@ -126,7 +127,9 @@ def take_usual_head(buffer: bytearray) -> tuple[Head, int] | None:
     if not (ids := _IDS.search(text)):
         return _whole_head(text), end
     head = _whole_head(text[: ids.start()] + text[ids.end() :])
-    headers = {QUESTION_HEADER: ids[1].decode(), CALL_HEADER: ids[2].decode(), **head.headers}
+    headers = {QUESTION_HEADER: ids[2].decode(), CALL_HEADER: ids[3].decode(), **head.headers}
+    if ids[1]:
+        headers.setdefault(UNSENT_HEADER, ids[1].decode())
     return replace(head, headers=headers), end
 
 

@@ -1,0 +1,70 @@
+"""Keeps a flood's excess in the client, once every hub is full.
+
+A refusal costs a hub a tenth of what an answer does, so ten times its load would leave it no time
+to answer. While hubs are full, each answer therefore earns a little more than one further question.
+The others are refused here.
+
+Hubs must still hear of those, since liars can cause load, and a refused question stays in the
+sample of diagnoses. So each one waits a moment, until a question that is sent takes its id along.
+If none leaves in time, the first that waits is sent after all.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from concordance.client.errors import refusal_for
+from concordance.wire.api import Problem
+from concordance.wire.calls import MOST_UNSENT
+
+_EARNED = 1.25  # by each answer
+_MOST_CREDIT = 64.0  # since answers come in batches
+_LONGEST_WAIT_S = 0.02
+
+
+class Restraint:
+    """For one token's questions to one service. Hubs refuse others' by their own shares."""
+
+    def __init__(self) -> None:
+        self._credit = _MOST_CREDIT
+        self._refusal: Problem | None = None  # the last for load
+        self._waiting: dict[asyncio.Future[Problem | None], str] = {}  # with each question's id
+
+    def note_answer(self) -> None:
+        """A hub has answered one."""
+        self._credit = min(self._credit + _EARNED, _MOST_CREDIT)
+
+    def note_refusal(self, problem: Problem) -> None:
+        """A hub has refused one for load."""
+        self._refusal = problem
+
+    async def let_go(self, id: str, *, are_full: bool, are_backed_up: bool) -> list[str]:
+        """Gives the ids that this question must take along, or raises `Overloaded`.
+
+        While hubs `are_backed_up`, questions already wait for connections, so no credit counts.
+        """
+        is_held = are_backed_up or (are_full and self._credit < 1)
+        if is_held and self._refusal and len(self._waiting) < MOST_UNSENT:
+            loop = asyncio.get_running_loop()
+            self._waiting[turn := loop.create_future()] = id
+            timer = loop.call_later(_LONGEST_WAIT_S, _send_after_all, turn)
+            try:
+                if refusal := await turn:
+                    raise refusal_for(replace(refusal))
+            finally:
+                timer.cancel()
+                self._waiting.pop(turn, None)
+        self._credit = max(self._credit - 1, 0)
+        if not self._waiting:
+            return []
+        taken = {turn: id for turn, id in self._waiting.items() if not turn.done()}
+        for turn in taken:
+            del self._waiting[turn]
+            turn.set_result(self._refusal)
+        return list(filter(None, taken.values()))
+
+
+def _send_after_all(turn: asyncio.Future[Problem | None]) -> None:
+    with suppress(asyncio.InvalidStateError):
+        turn.set_result(None)
