@@ -47,8 +47,8 @@ def probe_hub():
         return plain(*arguments, **named)
 
     @around(Answerer, "_decide")
-    def decide(plain, self, question, epoch, choices, outcome, *rest):
-        began_s, decided = monotonic(), plain(self, question, epoch, choices, outcome, *rest)
+    async def decide(plain, self, question, epoch, examined, outcome, *rest):
+        began_s, decided = monotonic(), await plain(self, question, epoch, examined, outcome, *rest)
         if (stamps := own.get()) is not None:
             stamps.update(settled=began_s, decided=monotonic(), outcome=outcome)
         return decided

@@ -130,7 +130,7 @@ def main(options):
     with Cluster(options.folder) as cluster:
         for hub in cluster.hubs:
             tokens = tuple(replace(e, rate_per_s=1e6) for e in cluster.config(hub).tokens)
-            cluster.configure(hub, tokens=tokens)
+            cluster.configure(hub, tokens=tokens, helpers=options.helpers)
         nodes = subprocess.Popen([sys.executable, HERE / "stand_ins.py", options.folder], stderr=(options.folder / "logs/stand-ins.log").open("w"))  # fmt: skip
         try:
             cluster.restart(*cluster.hubs, wait=False)
@@ -140,7 +140,9 @@ def main(options):
                 pin(cluster.processes[hub].pid, cores[bool(at)])
             pin(nodes.pid, cores[2]), os.sched_setaffinity(0, cores[3]), gc.disable()
             pid = cluster.processes["hub-0"].pid
-            for at, word in enumerate(["500", *options.rates]):
+            for at, word in enumerate([options.warm_at, *options.rates]):
+                pin(pid, set(sorted(cores[0])[1:]) or cores[0])
+                os.sched_setaffinity(pid, {min(cores[0])})  # the loop has a core to itself
                 spy = at and options.spy and subprocess.Popen(options.spy.format(pid=pid, word=word), shell=True)  # fmt: skip
                 line = uvloop.run(load(cluster, word, options.seconds if at else options.warm_s, options.seed + at))  # fmt: skip
                 for hub in cluster.hubs * options.stages:
@@ -166,10 +168,12 @@ for name in "workload", "folder":
     parser.add_argument(name, type=lambda text: Path(text).resolve())
 parser.add_argument("rates", nargs="+")
 parser.add_argument("--tree", type=lambda text: Path(text).resolve(), default=HERE.parents[2])
-parser.add_argument("--cores", default="0/1/2/3", help="places among those that it may use")
+parser.add_argument("--cores", default="0,1/2/3/2", help="places among those that it may use")
 parser.add_argument("--seconds", type=int, default=4)
 parser.add_argument("--warm-s", type=int, default=3)
+parser.add_argument("--warm-at", default="500")
 parser.add_argument("--seed", type=int, default=17)
+parser.add_argument("--helpers", type=int, help="for a tree that has them")
 parser.add_argument("--stages", action="store_true")
 parser.add_argument("--spy", help="a command to run beside each load, with {pid} and {word}")
 OPTIONS = parser.parse_args()

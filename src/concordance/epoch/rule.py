@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from array import array
 from collections import Counter
 from collections.abc import Sequence
 from functools import cached_property, partial, reduce
@@ -21,8 +22,9 @@ from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, s
 from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
 from concordance.epoch.shapes import shape_of
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
+from concordance.merge._tally import unexcluded
 from concordance.merge.cutoffs import DEFAULT_THREADS
-from concordance.merge.levels import UNNAMED
+from concordance.merge.levels import SUPPORT, UNNAMED
 from concordance.merge.limits import slack_of, table_entries
 from concordance.merge.ramps import NO_CAP
 from concordance.merge.rank import fewest_questions, paid_rank, parts_after
@@ -30,7 +32,7 @@ from concordance.merge.rule import Decision, Margin, Rule
 from concordance.merge.scaling import UNIT
 from concordance.merge.shortlist import Shortlist
 from concordance.merge.verdict import Judge, Verdict
-from concordance.merge.votes import Levels, Replies, gather, support_of, votes
+from concordance.merge.votes import Levels, Replies, gather, table_of, votes
 from concordance.merge.workers import BuildThreads
 from concordance.wire.api import Advice
 from concordance.wire.cohorts import Shape, nearest_place, place_of
@@ -308,20 +310,28 @@ class CohortRule:
         """
         if not self._stratum_floors:
             return []
-        places: set[int] = set()
+        places = array("H")
         for name, (stratum, floors) in self._stratum_floors.items():
             if advice and name in advice.strata:
-                places.update(stratum.intersection(advice.strata[name]))
+                places.extend(stratum.intersection(advice.strata[name]))
             elif floors is None:
-                places.update(stratum)
+                places += self._whole_strata[name]
             else:
                 decided, _ = floors.verdict(replies, self._conditions).ranked(0)
-                places.update(stratum.intersection(place for place, _ in decided))
-        places.difference_update(place for place, _ in kept)
-        backed = places & self._backed(replies) if places else set()
-        return [(at, True) for at in sorted(backed)] + [
-            (at, False) for at in sorted(places - backed)
-        ]
+                places.extend(stratum.intersection(place for place, _ in decided))
+        if not places:
+            return []
+        return unexcluded(tuple(replies), *self._backing, self._conditions, places.tobytes(), kept)
+
+    @cached_property
+    def _whole_strata(self) -> dict[str, "array[int]"]:
+        return {name: array("H", places) for name, (places, _) in self._stratum_floors.items()}
+
+    @cached_property
+    def _backing(self) -> tuple[bytes, bytes]:
+        """A backed condition's support adds up to a whole node's. Each liar can buy only one."""
+        seats = np.delete(np.arange(len(self._record.members), dtype=np.uint16), self._muted)
+        return seats.tobytes(), table_of(SUPPORT).tobytes()
 
     def _guided_verdict(
         self, guided: GuidedRule, replies: Replies, candidates: int, advice: Advice
@@ -341,12 +351,6 @@ class CohortRule:
 
     def _missing_among(self, replies: Replies) -> int:
         return replies.count(None) - sum(replies[seat] is None for seat in self._muted)
-
-    def _backed(self, replies: Replies) -> set[int]:
-        """The conditions whose support adds up to a whole node's. Each liar can buy only one."""
-        places, levels = gather(replies)
-        totals = support_of(np.delete(levels, self._muted, axis=0)).sum(axis=0)
-        return set(places[totals >= UNIT].tolist())
 
     def _floors(self, answers: Levels) -> Judge | None:
         """Certified floors from these questions alone, or None if they are too few."""

@@ -10,6 +10,7 @@ from functools import partial
 from concordance.durable import make_folder
 from concordance.hub import disk
 from concordance.hub.answering.answerer import Answerer
+from concordance.hub.answering.helpers import Helpers, most_helpers
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
 from concordance.hub.answering.readiness import Readiness
@@ -136,7 +137,8 @@ class Hub:
             )
 
         services = Services(epochs, service)
-        answerer = Answerer(config.name, epochs, links, fanout, audit, [services.observe])
+        helpers = Helpers(most_helpers() if config.helpers is None else config.helpers)
+        answerer = Answerer(config.name, epochs, links, fanout, audit, [services.observe], helpers)
         readiness = Readiness(currency, epochs, audit, links, answerer)
         spot_checks = None
         if checks := config.spot_checks:
@@ -168,6 +170,7 @@ class Hub:
             confirmations=confirmations,
             catching_up=catching_up,
             answerer=answerer,
+            helpers=helpers,
             readiness=readiness,
             spot_checks=spot_checks,
             shown=shown,
@@ -194,6 +197,7 @@ class Hub:
             "looking for older cases": partial(disown_older_cases, epochs),
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
+            "keeping helpers": helpers.run,
             "checking readiness": readiness.run,
             "collecting deposits": audit.collector.run if audit else None,
             "tending the audit record": audit.tend if audit else None,

@@ -93,6 +93,9 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # For how long a change of epoch also serves the earlier sets: see epoch/bridge.py. With 0 a
     # change pays off at once, but a question that is asked again across it may get under 95%.
     bridge_s: Annotated[float, Meta(ge=0, le=3_600)] = BRIDGE_S
+    # The most child processes that a busy hub starts to use more cores: see answering/helpers.py.
+    # None: two fewer than its cores, and at most 6.
+    helpers: Annotated[int, Meta(ge=0, le=64)] | None = None
     tls: TlsFiles
     consortium: Consortium
     tokens: tuple[TokenEntry, ...] = ()

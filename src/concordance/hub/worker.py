@@ -89,15 +89,8 @@ class _Child:
 
     def __init__(self, niceness: int) -> None:
         self._link, theirs = socket.socketpair()
-        with theirs, _deaf_to_stops():
-            self.process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__, str(theirs.fileno())],
-                stdin=subprocess.PIPE,
-                pass_fds=[theirs.fileno()],
-                # Its matrices are small, so more threads would only take cores from answers.
-                # With an arena each, a build's threads would keep hundreds of megabytes for good.
-                env={**os.environ, "OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1"},
-            )
+        with theirs:
+            self.process = start_child(__name__, theirs)
         own = os.getpriority(os.PRIO_PROCESS, 0)  # set from here, so that its imports count too
         os.setpriority(os.PRIO_PROCESS, self.process.pid, own + niceness)
 
@@ -108,6 +101,19 @@ class _Child:
     def close(self) -> None:
         self._link.close()
         self.process.communicate()
+
+
+def start_child(module: str, link: socket.socket) -> subprocess.Popen[bytes]:
+    """Runs the module, whose one argument is the link's descriptor. It blocks."""
+    with _deaf_to_stops():
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", module, str(link.fileno())],
+            stdin=subprocess.PIPE,
+            pass_fds=[link.fileno()],
+            # Its matrices are small, so more threads would only take cores from answers.
+            # With an arena each, a build's threads would keep hundreds of megabytes for good.
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1"},
+        )
 
 
 @contextmanager

@@ -1,4 +1,4 @@
-/* A live question, before and after the cutoffs. _tally.pyi describes both functions. */
+/* A live question, before and after the cutoffs. _tally.pyi describes each function. */
 #include "replies.h"
 
 typedef struct {
@@ -159,7 +159,47 @@ static PyObject *ranked(PyObject *module, PyObject *args) {
     return result;
 }
 
+static PyObject *unexcluded(PyObject *module, PyObject *args) {
+    Heard heard = {0};
+    PyObject *kept;
+    const uint16_t *places;
+    Py_ssize_t seats_size, ramp_size, candidates, places_size;
+    if (!PyArg_ParseTuple(args, "O!y#y#ny#O!", &PyTuple_Type, &heard.replies, &heard.seats, &seats_size,
+                          &heard.ramps, &ramp_size, &candidates, &places, &places_size, &PyList_Type,
+                          &kept))
+        return NULL;
+    if (ramp_size != (UNNAMED + 1) * sizeof(uint16_t) || candidates < 0 || candidates >= PLACES)
+        return refuse("the ramp or the candidates are out of range");
+    heard.rows = seats_size / sizeof(uint16_t), heard.candidates = candidates;
+    int32_t *totals = PyMem_Calloc(candidates + 1, sizeof(int32_t) + sizeof(bool));
+    if (!totals) return PyErr_NoMemory();
+    bool *is_left = (bool *)(totals + candidates + 1);
+    PyObject *gone = PyList_New(0);
+    bool is_sound = gone && add_up(&heard, totals, gone);
+    for (size_t i = 0; is_sound && i < places_size / sizeof(uint16_t); i++)
+        if ((is_sound = places[i] < candidates)) is_left[places[i]] = true;
+    for (Py_ssize_t i = 0; is_sound && i < PyList_GET_SIZE(kept); i++) {
+        PyObject *pair = PyList_GET_ITEM(kept, i);
+        bool is_pair = PyTuple_Check(pair) && PyTuple_GET_SIZE(pair) == 2;
+        long place = is_pair ? PyLong_AsLong(PyTuple_GET_ITEM(pair, 0)) : -1;
+        if ((is_sound = 0 <= place && place < candidates)) is_left[place] = false;
+    }
+    PyObject *found = is_sound ? PyList_New(0) : refuse("not replies and places of these candidates");
+    for (int is_backed = 1; is_backed >= 0; is_backed--)
+        for (Py_ssize_t place = 0; found && place < candidates; place++) {
+            if (!is_left[place] || (totals[place] >= 2 * UNIT) != is_backed) continue;
+            PyObject *number = PyLong_FromSsize_t(place);
+            PyObject *pair = number ? PyTuple_Pack(2, number, is_backed ? Py_True : Py_False) : NULL;
+            if (!pair || PyList_Append(found, pair) < 0) Py_CLEAR(found);
+            Py_XDECREF(number), Py_XDECREF(pair);
+        }
+    Py_XDECREF(gone);
+    PyMem_Free(totals);
+    return found;
+}
+
 static PyMethodDef methods[] = {
+    {"unexcluded", unexcluded, METH_VARARGS, NULL},
     {"tally", tally, METH_VARARGS, NULL},
     {"ranked", ranked, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

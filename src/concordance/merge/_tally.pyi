@@ -13,3 +13,17 @@ def ranked(
     places: bytes, levels: bytes, kept: bytes, firm: bytes, liars: int, /
 ) -> tuple[list[tuple[int, int]], frozenset[int]]:
     """A `Decision`'s set and its precautions, from a tally and two bools for each column."""
+
+def unexcluded(
+    replies: tuple[bytes | None, ...],
+    seats: bytes,
+    ramp: bytes,
+    candidates: int,
+    places: bytes,
+    kept: list[tuple[int, int]],
+    /,
+) -> list[tuple[int, bool]]:
+    """The uint16 `places` that are not `kept`, each with whether the seats give it a whole vote.
+
+    Those that get one come first, and each part rises. A seat with no reply gives nothing.
+    """

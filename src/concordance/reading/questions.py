@@ -75,6 +75,11 @@ class Read(NamedTuple):
 
     findings: Sequence[Finding]
     unread: Sequence[str] = ()
+    packing: bytes | None = None  # the findings as nodes get them, if that has been made
+
+    def with_packing(self) -> "Read":
+        """For a process that reads on another's behalf."""
+        return self._replace(packing=packed(self.findings))
 
 
 def read_question(question: str, reader: str = READER) -> Read:

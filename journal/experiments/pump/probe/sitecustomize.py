@@ -57,8 +57,8 @@ if "PROBE_TO" in os.environ and {"hub", "run"} <= set(sys.orig_argv):
         plain(self, flight, step, now_s)
 
     @around(Answerer, "_decide")
-    def decide(plain, *arguments):
-        decided = plain(*arguments)
+    async def decide(plain, *arguments):
+        decided = await plain(*arguments)
         own_row.get().append(monotonic())
         return decided
 

@@ -6,19 +6,15 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from concordance.hub.answering.bridging import Crossing, list_of, rule_for, widened
-from concordance.hub.answering.brief import Listing
+from concordance.hub.answering.bridging import Crossing, list_of, rule_for
 from concordance.hub.answering.candidates import (
     Choices,
     Suggestions,
     UnknownCondition,
-    choices_in,
-    describe_kept,
-    describe_not_excluded,
 )
-from concordance.hub.answering.details import with_details
+from concordance.hub.answering.deciding import Concluded, Concluding, Examined, Examining, answer_in
+from concordance.hub.answering.helpers import Helpers
 from concordance.hub.answering.ids import new_answer_id
-from concordance.hub.answering.long_lists import as_kept, within_proof
 from concordance.hub.answering.proof import NotProven
 from concordance.hub.answering.question import Question
 from concordance.hub.answering.set_sizes import SetSizes
@@ -30,7 +26,7 @@ from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.fence_check import FenceCheck
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Asked, NodeState, Outcome, Panel
-from concordance.hub.refusal import HubRefusal, refuse_identifiers
+from concordance.hub.refusal import HubRefusal
 from concordance.merge.votes import Replies, gather, support_of
 from concordance.wire.api import (
     Advice,
@@ -39,12 +35,11 @@ from concordance.wire.api import (
     BridgedInput,
     Trace,
     account_of,
-    time_of_answer,
 )
 
-_ASKED = "the question or its list"
 UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
 _MAX_ATTEMPTS = 3
+_NO_SET = Concluded(b"", 0, [], [], None, [])
 
 Observer = Callable[[PreparedEpoch, Asked, Outcome], None]
 
@@ -60,10 +55,12 @@ class Answerer:
         fanout: Fanout,
         audit: Audit | None,
         observers: Sequence[Observer] = (),
+        helpers: Helpers | None = None,
     ) -> None:
         self._name = name
         self._new_future = asyncio.get_running_loop().create_future
         self._epochs = epochs
+        self._helpers = helpers or Helpers()
         self._links = links
         self._fanout = fanout
         self._fence = FenceCheck(links)
@@ -83,6 +80,10 @@ class Answerer:
         return new_answer_id(self._name, "", service)
 
     async def answer(self, question: Question) -> Answer:
+        """As `answer_in_json`, for the hub's own use."""
+        return answer_in(await self.answer_in_json(question))
+
+    async def answer_in_json(self, question: Question) -> bytes:
         """Asks the nodes and applies the rule, or raises `HubRefusal`.
 
         The question is asked again if the orders changed while it was out, or if nodes declined it
@@ -95,7 +96,8 @@ class Answerer:
             raise HubRefusal("invalid_request", "the question is blank")
         for attempt in range(_MAX_ATTEMPTS):
             epoch = await self._epoch(request.min_epoch or 0, service)
-            choices = await self._take(question, epoch)
+            examined = await self._take(question, epoch)
+            choices = examined.choices
             if needs_proof := self._fence.is_needed(epoch.panel):
                 is_proven = await self._fence.passes(epoch.panel)
                 if self._epochs.current(0, service) is not epoch:
@@ -106,7 +108,7 @@ class Answerer:
             must_go = attempt > 0 or question.is_rehearsal
             stay = self.admission.enter(account, time.monotonic(), *load, again=must_go)
             closed, bans = self._new_future(), self._links.bans
-            question.read = read = epoch.panel.reading_of(text)  # only now, so shedding is cheap
+            examined.read = examined.read or epoch.panel.reading_of(text)
             lists = choices.asked, request.candidates
             crossing = Crossing(epoch, self._fanout, text, *lists) if epoch.earlier else None
             outcome = await self._fanout.ask(
@@ -116,7 +118,7 @@ class Answerer:
                 stay,
                 closed.set_result,
                 is_proven=needs_proof,
-                read=read,
+                read=examined.read,
             )
             question.closed = closed
             if outcome.answerable:
@@ -129,8 +131,9 @@ class Answerer:
             if bans == self._links.bans:
                 kept = None
                 try:
-                    answer, kept = self._decide(question, epoch, choices, outcome, bridged)
-                    return answer
+                    concluded = await self._decide(question, epoch, examined, outcome, bridged)
+                    kept = concluded.own
+                    return concluded.as_json(question.answer_id)
                 finally:
                     asked = Asked(account, text, choices.asked, kept, choices.cohort)
                     closed.add_done_callback(partial(self._observe, question, epoch, asked))
@@ -143,66 +146,58 @@ class Answerer:
         await self._links.wait_for_returning(epoch.panel)
         return epoch
 
-    async def _take(self, question: Question, epoch: PreparedEpoch) -> Choices:
+    async def _take(self, question: Question, epoch: PreparedEpoch) -> Examined:
         """Checks the question against this epoch. No node sees one that is refused here."""
-        request, text = question.request, question.request.question
+        request = question.request
         if self._audit is not None:
             self._audit.check()
+        job = Examining(request.question, request.candidates, question.is_rehearsal)
         try:
-            choices = choices_in(epoch, request.candidates)
-        except UnknownCondition as unknown:  # the refusal below would repeat the name
-            refuse_identifiers(_ASKED, text, [unknown.name])
+            examined = await self._helpers.do(epoch, job, question.is_small)
+        except UnknownCondition as unknown:
             raise await self._suggestions.refusal(unknown) from None
-        if not question.is_rehearsal:  # which is made of names that the nodes have
-            refuse_identifiers(_ASKED, text, choices.unnumbered)
-        choices, question.lack_of_proof = within_proof(epoch, text, request.candidates, choices)
-        question.epoch = epoch
-        if cohort := epoch.rule.place_for(text, choices.asked):
-            choices = choices._replace(cohort=cohort)
+        question.epoch, question.lack_of_proof = epoch, examined.lack_of_proof
+        question.is_unusual = examined.is_unusual
         if question.lack_of_proof and not request.accept_unproven:
-            self._record(question, epoch, choices)
+            self._record(question, epoch, examined.choices)
             raise NotProven(question.lack_of_proof, epoch.record.number, question.answer_id)
-        return choices
+        return examined
 
     def _record(
         self,
         question: Question,
         epoch: PreparedEpoch,
         choices: Choices,
-        replies: Sequence[bytes | None] = (),
-        kept: Sequence[tuple[int, int]] = (),
-        not_excluded: Sequence[tuple[int, bool]] = (),
-        advice: Advice | None = None,
+        concluded: Concluded = _NO_SET,
+        outcome: Outcome | None = None,
         bridged: Sequence[BridgedInput] = (),
-        id: int = 0,
     ) -> None:
         """Gives the question its id. Whoever asked must await `Audit.written` straight after."""
-        text = question.request.question
-        answer_id = new_answer_id(self._name, question.token_hash, question.service)
+        time_ms = time.time_ns() // 1_000_000
+        answer_id = new_answer_id(self._name, question.token_hash, question.service, time_ms)
         question.answer_id = answer_id
-        question.is_unusual = epoch.vocabulary is not None and epoch.vocabulary.is_unusual(text)
         if self._audit is not None and not question.is_rehearsal:
             self._audit.add(
                 AuditEntry(
                     answer_id,
-                    time_of_answer(answer_id),
+                    time_ms,
                     question.caller,
                     epoch.record.number,
                     epoch.summary.digest,
-                    self._audit.hash_question(text),
+                    self._audit.hash_question(question.request.question),
                     choices.asked,
-                    list(replies),
-                    [index for index, _ in kept],
+                    list(outcome.counted) if outcome else [],
+                    concluded.kept,
                     None if choices.asked or choices.named is None else sorted(choices.named),
-                    len(not_excluded),
-                    advice=advice,
+                    len(concluded.not_excluded),
+                    advice=concluded.advice,
                     unproven=question.lack_of_proof is not None,
                     bridged=list(bridged),
                     cohort=choices.cohort,
-                    question_id=id,
-                    unweighed=[each.text for each in choices.unweighed] if replies else [],
+                    question_id=outcome.id if outcome else 0,
+                    unweighed=[each.text for each in choices.unweighed] if outcome else [],
                 ),
-                [index for index, _ in not_excluded],
+                concluded.not_excluded,
                 epoch.calibration.catalogue,
             )
 
@@ -221,59 +216,28 @@ class Answerer:
         for observer in self._observers if outcome.answerable else ():
             observer(epoch, asked, outcome)
 
-    def _decide(
+    async def _decide(
         self,
         question: Question,
         epoch: PreparedEpoch,
-        choices: Choices,
+        examined: Examined,
         outcome: Outcome,
         bridged: Sequence[BridgedInput],
-    ) -> tuple[Answer, Sequence[tuple[int, int]]]:
-        """Gives the answer, and the set of the epoch's own rule."""
+    ) -> Concluded:
         if not outcome.answerable:
             raise _refusal(outcome, self._links)
-        request, replies, rule = question.request, outcome.counted, epoch.rule.at(choices.cohort)
-        findings = question.read.findings if epoch.panel.readers else None
-        advice = rule.advice(request.question, choices.asked, findings)
-        decision = rule.decision(replies, outcome.candidates, advice)
+        request, choices = question.request, examined.choices
+        wanted = request.brief, request.details, question.service
+        job = Concluding(request.question, examined, outcome.counted, bridged, *wanted)
+        if request.trace:
+            concluded = job.do(epoch, partial(_trace, epoch, choices, outcome, bridged))
+        else:
+            concluded = await self._helpers.do(epoch, job, question.is_small)
         if not question.is_rehearsal:
-            self.set_sizes[question.service].add(len(decision.kept), outcome.candidates)
-        not_excluded = rule.not_excluded(replies, decision.kept, advice)
-        own = decision, not_excluded
-        if bridged:
-            decision, not_excluded = widened(epoch, own, replies, choices.asked, bridged)
-        served = decision.kept, not_excluded
-        self._record(question, epoch, choices, replies, *served, advice, bridged, outcome.id)
-        listing = Listing(decision, not_excluded)
-        if request.brief and choices.is_whole_catalogue and epoch.calibration.catalogue:
-            listing = listing.in_brief(epoch.calibration.catalogue)
-        answer = Answer(
-            question.answer_id,
-            epoch.record.number,
-            round(1 - epoch.record.alpha, 12),
-            decision.exact,
-            describe_kept(epoch, choices, listing.decision),
-            epoch.missing(replies) if None in replies else [],
-            epoch.summary.muted,
-            _trace(epoch, choices, outcome, advice, bridged) if request.trace else None,
-            describe_not_excluded(epoch, choices, listing.not_excluded),
-            epoch.record.budget,
-            question.is_unusual,
-            whole_strata=listing.whole_strata,
-            whole_catalogue=listing.whole_catalogue,
-            guided=advice is not None,
-            reading=[*question.read.findings],
-            unread=[*question.read.unread],
-            bridged=bool(bridged),
-            suspended=epoch.summary.suspended,
-            service=question.service,
-        )
-        if request.details:
-            answer = with_details(answer, epoch, choices, decision, replies)
-        if choices.unweighed:
-            answer.answers += as_kept(choices.unweighed, are_shortlisted=request.details)
-            answer.exact = False
-        return answer, own[0].kept
+            self.set_sizes[question.service].add(len(concluded.own), outcome.candidates)
+        question.listed = concluded.listed
+        self._record(question, epoch, choices, concluded, outcome, bridged)
+        return concluded
 
 
 def _refusal(outcome: Outcome, links: NodeLinks) -> HubRefusal:
@@ -296,8 +260,8 @@ def _trace(
     epoch: PreparedEpoch,
     choices: Choices,
     outcome: Outcome,
-    advice: Advice | None,
     bridged: Sequence[BridgedInput],
+    advice: Advice | None,
 ) -> Trace:
     trace = _trace_of(epoch.panel, choices, outcome.counted, advice)
     trace.cohort, trace.unweighed = choices.cohort, [each.text for each in choices.unweighed]

@@ -125,7 +125,8 @@ def widened(
             kept |= earlier.heirs.of([at for at, _ in its_set], its_list, listed)
             for is_backed in True, False:
                 its_own = [at for at, each in not_excluded if each == is_backed]
-                in_strata = earlier.heirs.of(its_own, its_list, listed) & epoch.as_unbacked.keys()
+                heirs = earlier.heirs.of(its_own, its_list, listed)
+                in_strata = heirs & epoch.as_not_excluded[False].keys()
                 backed = dict.fromkeys(in_strata, is_backed) | backed
     if len(kept) > len(decision.kept):
         places, levels = gather(replies, [*kept, candidates])

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple, cast
 
-from msgspec.structs import replace
+from msgspec import Raw, json
 from rapidfuzz import fuzz, process
 
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -90,16 +90,21 @@ def describe_not_excluded(
     epoch: PreparedEpoch, choices: Choices, not_excluded: Sequence[tuple[int, bool]]
 ) -> list[NotExcluded]:
     """Names the conditions that can't be ruled out, less those that a filter hides."""
-    if not_excluded and choices.is_whole_catalogue:
-        ready = epoch.as_unbacked
-        return [
-            replace(ready[at], backed=True) if backed else ready[at] for at, backed in not_excluded
-        ]
     return [
         NotExcluded(each.text, each.id, backed)
         for index, backed in not_excluded
         for each in _names(epoch, choices, index)
     ]
+
+
+def encode_not_excluded(
+    epoch: PreparedEpoch, choices: Choices, not_excluded: Sequence[tuple[int, bool]]
+) -> Raw:
+    """The same in JSON. Most answers have a whole stratum, which may be thousands."""
+    if not (not_excluded and choices.is_whole_catalogue):
+        return Raw(json.encode(describe_not_excluded(epoch, choices, not_excluded)))
+    ready = epoch.as_not_excluded
+    return Raw(b"[%b]" % b",".join([ready[backed][at] for at, backed in not_excluded]))
 
 
 def _names(epoch: PreparedEpoch, choices: Choices, index: int) -> Sequence[Candidate | Condition]:

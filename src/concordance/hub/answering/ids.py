@@ -13,11 +13,13 @@ from concordance.wire.api import DEFAULT_SERVICE
 _RANDOM_DIGITS, _MARK_DIGITS = 10, 6
 
 
-def new_answer_id(hub: str, token_hash: str = "", service: str = DEFAULT_SERVICE) -> str:
+def new_answer_id(
+    hub: str, token_hash: str = "", service: str = DEFAULT_SERVICE, now_ms: int = 0
+) -> str:
     """For an answer that is given now."""
     digits = f"{random.getrandbits(4 * _RANDOM_DIGITS):0{_RANDOM_DIGITS}x}"
     start = hub if service == DEFAULT_SERVICE else f"{service}~{hub}"
-    return f"{start}-{time.time_ns() // 1_000_000:x}-{_marked(digits, token_hash)}"
+    return f"{start}-{now_ms or time.time_ns() // 1_000_000:x}-{_marked(digits, token_hash)}"
 
 
 def was_asked_with(answer_id: str, token_hash: str) -> bool | None:

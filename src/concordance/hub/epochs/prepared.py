@@ -6,6 +6,7 @@ from functools import cached_property
 from statistics import fmean
 from typing import NamedTuple
 
+from msgspec import json
 from msgspec.structs import replace
 
 from concordance.epoch.cohorts import cohorts_of, within
@@ -84,12 +85,13 @@ class PreparedEpoch:
         self.assured_unit = CERTAIN * (len(record.members) - len(record.left_out) - record.budget)
 
     @cached_property
-    def as_unbacked(self) -> dict[int, NotExcluded]:
-        """Each condition of a stratum, as an answer shows it. One answer may hold thousands."""
-        conditions = enumerate(self._conditions)
-        return {
-            at: NotExcluded(each.text, each.id, False) for at, each in conditions if each.stratum
-        }
+    def as_not_excluded(self) -> list[dict[int, bytes]]:
+        """Each condition of a stratum in JSON, by whether it is backed, and then by place."""
+        in_strata = [(at, each) for at, each in enumerate(self._conditions) if each.stratum]
+        return [
+            {at: json.encode(NotExcluded(each.text, each.id, backed)) for at, each in in_strata}
+            for backed in (False, True)
+        ]
 
     @cached_property
     def texts_and_ids(self) -> tuple[Sequence[str], Sequence[str | None]]:

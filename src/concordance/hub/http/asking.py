@@ -5,6 +5,7 @@ import time
 from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from concordance.hub.answering.deciding import answer_in, as_sampled
 from concordance.hub.answering.proof import NotProven, as_leads
 from concordance.hub.answering.question import Question
 from concordance.hub.config import TokenEntry
@@ -31,7 +32,7 @@ from concordance.wire.api import (
     account_of,
     is_person,
 )
-from concordance.wire.calls import NO_PATIENT, QUESTION_HEADER
+from concordance.wire.calls import MOST_UNSENT, NO_PATIENT, QUESTION_HEADER, UNSENT_HEADER
 
 
 class Asking:
@@ -46,6 +47,7 @@ class Asking:
         started_s = time.monotonic()
         answerer, service = self._hub.answerer, service_in(request)
         is_short = (request.head.length or 0) <= ORDINARY_BODY_BYTES
+        self.note_unsent(request.head, caller, service)
         try:
             holder = holder_of(account_of(caller.name), service)
             answerer.admission.check(holder, started_s, may_be_cheap=is_short)
@@ -56,10 +58,12 @@ class Asking:
         if asked.trace:
             require_admin(caller)
         # A trace is an operator's measurement, for which no diagnosis will come.
-        ticket = None if asked.trace else self._ticket(request.head, caller, service)
+        id = NO_PATIENT if asked.trace else request.head.headers.get(QUESTION_HEADER)
+        ticket = self._ticket(id, caller, service)
         question = Question(asked, asker_of(caller, asked.on_behalf_of), caller.sha256, service)
+        question.is_small = is_short and request.head.length is not None
         try:
-            answer = await answerer.answer(question)
+            answer = await answerer.answer_in_json(question)
         except NotProven as refusal:
             refusal.problem.sampled = await self._release(question, caller, ticket)
             raise
@@ -69,13 +73,14 @@ class Asking:
                     answerer.new_id(service), ticket
                 )
             raise
-        answer.sampled = await self._release(question, caller, ticket)
+        if await self._release(question, caller, ticket):
+            answer = as_sampled(answer)
         metrics = self._metrics.served[service]
         metrics.wait.observe(time.monotonic() - started_s)
         if question.lack_of_proof:
-            return as_json(as_leads(answer, question.lack_of_proof))
-        metrics.set_size.observe(len(answer.answers))
-        return as_json(answer)
+            return as_json(as_leads(answer_in(answer), question.lack_of_proof))
+        metrics.set_size.observe(question.listed)
+        return Response(answer, "application/json")
 
     async def _release(self, question: Question, caller: TokenEntry, ticket: str | None) -> bool:
         """Waits until its reply may leave, and says whether the question is sampled."""
@@ -93,15 +98,25 @@ class Asking:
 
     def note_unread(self, head: Head, caller: TokenEntry, service: str) -> None:
         """A question was refused for load before it was read. It stays in the sample."""
+        self._note_refused(head.headers.get(QUESTION_HEADER), caller, service)
+
+    def note_unsent(self, head: Head, caller: TokenEntry, service: str) -> None:
+        """So do any that its caller has refused in the hubs' place. Each counts as a request."""
+        if unsent := head.headers.get(UNSENT_HEADER):
+            for id in unsent.split(",", MOST_UNSENT)[:MOST_UNSENT]:
+                self._hub.tokens.charge(caller)
+                self._note_refused(id.strip(), caller, service)
+
+    def _note_refused(self, id: str | None, caller: TokenEntry, service: str) -> None:
         hub, may_be_trace = self._hub, caller.role == "admin"
         if may_be_trace or not (service in hub.services.names and caller.may_use(service)):
             return
-        if (ticket := self._ticket(head, caller, service)) is not None:
+        if (ticket := self._ticket(id, caller, service)) is not None:
             hub.services[service].live_watch.observe_refusal(hub.answerer.new_id(service), ticket)
 
-    def _ticket(self, head: Head, caller: TokenEntry, service: str) -> str | None:
+    def _ticket(self, id: str | None, caller: TokenEntry, service: str) -> str | None:
         """What the question's copies share: empty if it has no id, and None if it is a test."""
-        if (id := head.headers.get(QUESTION_HEADER)) == NO_PATIENT:
+        if id == NO_PATIENT:
             return None
         audit, where = self._hub.audit, "" if service == DEFAULT_SERVICE else f"\0{service}"
         return audit.hash_question(f"\0{caller.name}\0{id}{where}")[:32] if id and audit else ""

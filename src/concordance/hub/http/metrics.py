@@ -76,6 +76,7 @@ class Metrics(Collector):
             ("answering", "1 if a question would be answered now.", not status.refusing),
             ("budget", "Nodes that may lie or be missing.", epoch.budget if epoch else 0),
             ("budget_in_use", "Members that would give no reply now.", status.budget_in_use),
+            ("helpers", "Child processes that share the load.", self._hub.helpers.count),
             ("disk_free_bytes", "On the disk of `data_dir`.", status.disk_free_bytes or 0),
         ):
             yield GaugeMetricFamily(f"concordance_{name}", summary, value=value)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from concordance.hub.answering.answerer import Answerer
+from concordance.hub.answering.helpers import Helpers
 from concordance.hub.answering.readiness import Readiness
 from concordance.hub.audit.catching_up import CatchingUp
 from concordance.hub.audit.record import Audit
@@ -45,6 +46,7 @@ class Parts:
     confirmations: ConfirmationStore
     catching_up: CatchingUp
     answerer: Answerer
+    helpers: Helpers
     readiness: Readiness
     spot_checks: SpotChecks | None
     shown: ShownCases

@@ -141,6 +141,7 @@ class Routes:
         else:
             caller.identified(account_of(token.name))
             if service:
+                self._asking.note_unsent(head, token, service)
                 self._asking.note_unread(head, token, service)
         is_short = head.length is not None and head.length <= ORDINARY_BODY_BYTES
         code = "overloaded" if service and is_short else "rate_limited"

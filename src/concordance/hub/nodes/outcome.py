@@ -71,8 +71,10 @@ class Panel:
 
     def worded(self, question: str, read: Read | None = None) -> tuple[str, bytes]:
         """A `Question`'s text and findings. Give its reading, if that has been made."""
-        findings = (read or self.reading_of(question)).findings if self.readers else ()
-        return as_text(question), packed(findings)
+        if not self.readers:
+            return as_text(question), b""
+        read = read or self.reading_of(question)
+        return as_text(question), packed(read.findings) if read.packing is None else read.packing
 
     def seats_of(self, names: Iterable[str]) -> list[int]:
         """These members' seats, in order."""
