@@ -60,6 +60,7 @@ class ScriptedHub:
         self.revision = api.Revision(18)
         self.queries = []
         self.last_request = None
+        self.on_request = lambda request: None
         self.calls = []  # the decoded bodies
         self.running = asyncio.Event()  # cleared: paused, with its connections open
         self.running.set()
@@ -80,6 +81,7 @@ class ScriptedHub:
             reply = self.revision
         if reply is None:
             self.last_request = request
+            self.on_request(request)
             self.queries.append(request.query_string)
             self.calls.append(body := msgspec.json.decode(await request.read() or b"null"))
             reply = await self.reply(body) if callable(self.reply) else self.reply

@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,6 +12,7 @@ from concordance.hub.answering.candidates import (
     choices_in,
     describe_kept,
     describe_not_excluded,
+    encode_not_excluded,
 )
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
@@ -38,6 +40,8 @@ def test_no_filter_gives_the_answer_of_a_filter_that_lets_everything_by():
                 for each in (choices_in(epoch, None), choices_in(epoch, CATALOGUE.texts))
             )
             assert whole == filtered
+            encoded = encode_not_excluded(epoch, choices_in(epoch, None), others)
+            assert bytes(encoded) == msgspec.json.encode(whole[1])
             precautions |= {each.precaution and not each.assured_support for each in whole[0]}
             backed |= {each.backed for each in whole[1]}
     assert precautions == backed == {True, False}

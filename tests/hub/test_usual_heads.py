@@ -18,8 +18,11 @@ def read_by(read, text):
 
 @pytest.mark.parametrize("after", [b"", b"Content-Length: 7\r\n", b" folded\r\n", b"no colon\r\n"])
 @pytest.mark.parametrize("ids", [(b"q.1-a", b"c1"), (b"q 1", b"c1"), (b"q", b"c\x00"), (b"", b"c")])
-def test_the_ids_change_nothing_else(ids, after):
-    text = START + IDS % ids + after + b"\r\n"
+@pytest.mark.parametrize(
+    "unsent", [b"", b"concordance-unsent: a,b-1\r\n", b"concordance-unsent: a, b\r\n"]
+)
+def test_the_ids_change_nothing_else(unsent, ids, after):
+    text = START + unsent + IDS % ids + after + b"\r\n"
     usual = read_by(lambda buffer: parsing.take_usual_head(buffer)[0], text)
     assert usual == read_by(parsing.HeadParser().feed, text)
 

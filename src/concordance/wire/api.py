@@ -189,7 +189,7 @@ class KeptCandidate(Struct, omit_defaults=True, gc=False):
     group: str | None = None  # likewise: what it and others of the catalogue are kinds of
 
 
-class NotExcluded(Struct, frozen=True):
+class NotExcluded(Struct, frozen=True, gc=False):
     """A condition of a stratum that is not in the set, and can't be ruled out either."""
 
     text: str

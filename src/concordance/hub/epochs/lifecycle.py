@@ -181,6 +181,7 @@ class Epochs:
         self._prepared: dict[Entry, dict[str, PreparedEpoch]] = {}  # those that have their tables
         self._bridges = Bridges(bridge_s, links, self._read_service, tables.caught_in)
         self._announced: object = None
+        self._answerable: dict[str, EpochRecord] = {}  # by service, the last that was found so
         self._saving = asyncio.Lock()
 
     async def run(self) -> None:
@@ -300,7 +301,11 @@ class Epochs:
     def answering(self, at_least: int = 0, service: str = "") -> PreparedEpoch | None:
         """The current epoch, unless it has a rule by which sets differ (P5)."""
         current = self.current(at_least, service)
-        return current if current and not self.objection_to(current) else None
+        if current and current.record is not self._answerable.get(service):
+            if self.objection_to(current):
+                return None
+            self._answerable[service] = current.record
+        return current
 
     async def wait_to_answer(self, at_least: int = 0, service: str = "") -> PreparedEpoch:
         """`wait_for`, but it refuses an epoch that has another rule."""

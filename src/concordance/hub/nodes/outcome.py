@@ -157,6 +157,8 @@ class Outcome(Struct, frozen=True):
 
     def without_reply(self) -> list[str]:
         """The members, muted ones too, that the question went without."""
+        if None not in self.counted:
+            return []
         replies = self.with_muted() if self.answerable else self.replies
         return [name for name in self.panel.silent_in(replies) if name not in self.panel.suspended]
 
