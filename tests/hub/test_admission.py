@@ -1,4 +1,5 @@
 from contextlib import suppress
+from itertools import count
 
 from concordance.hub.nodes.admission import Admission, Shares
 from concordance.hub.nodes.batch import Release
@@ -91,3 +92,25 @@ def test_a_plug_in_is_let_off_costly_questions_only_as_far_as_it_has_scored_many
     assert long_questions([parallel] * 40, ["replied"] * 999 + ["expired"] * 5) == long_questions(
         []
     )
+
+
+def test_one_slow_batch_does_not_get_lists_of_new_candidates_shed():
+    room, texts = room_with([Capacity(0, 32, 100_000)] * 40), map(str, count())
+
+    def admitted(now_s, took_s):
+        stays = []
+        with suppress(HubRefusal):
+            for _ in range(8):
+                stays.append(
+                    room.enter("ward", now_s, PANEL, "why", [next(texts) for _ in range(50)])
+                )
+        for stay in stays:
+            room.release(
+                stay, Release("replied", [1000 * took_s] * 40), PANEL, now_s, now_s + took_s
+            )
+            room.settle(stay)
+        return len(stays)
+
+    assert [admitted(second, 0.1) for second in range(30)][-10:] == [8] * 10
+    admitted(30, 0.25)
+    assert admitted(31, 0.1) == 8

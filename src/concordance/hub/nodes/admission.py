@@ -103,6 +103,7 @@ class Admission:
         self._shares = Shares()
         self._least_weight = 1  # of a question, so that a slow scorer's deadline takes every place
         self._discount = 1.0  # a plug-in doubles it by scoring a limit's worth promptly
+        self._halved_s = -math.inf
         self._familiar = Familiar()
         self._lagging: OrderedDict[Stay, float] = OrderedDict()  # with when each stops counting
         self._lagging_places = 0
@@ -161,8 +162,8 @@ class Admission:
         self._limit.leave(stay, release.ending, entered_s, now_s, panel.deadline_s, queueing_s)
         if stay.places > 1 and release.ending == "replied" and queueing_s <= allowed_s:
             self._discount = min(self._discount * (1 + stay.places / _MOST_PLACES), _MOST_DISCOUNT)
-        elif stay.places > 1:
-            self._discount = max(self._discount / 2, 1)
+        elif stay.places > 1 and entered_s >= self._halved_s:  # or it was out before the last cut
+            self._discount, self._halved_s = max(self._discount / 2, 1), now_s
         self._lagging[stay] = now_s + _LONGEST_LAG_SHARE * panel.deadline_s
         self._lagging_places += stay.places
 
