@@ -49,6 +49,9 @@ def switch_on():
 
     pump.Pump, _pump.watch = NoPump, lambda path: False
     appender.Appender = PlainAppender
+    from concordance.hub.answering import helpers
+
+    helpers.most_helpers = int  # none, since no job takes any time here
     chance.date_the_product()
     from concordance.lab.chaos import rig
     from tests.simulation.machine import wiring
