@@ -37,7 +37,7 @@ may have changed halfway through its scoring, and only a full replay shows that 
 | Count the node early if the hub would otherwise refuse | The budget is then spent, so a changed node would cost coverage. |
 
 **What is left.** To rule out a change on any one stored case, someone must ask each once. So the node is still missing for the cases times its time
-for a question, over the number that it scores at once. `tests/known_issues/test_slow_restarts.py` has that.
+for a question, over the number that it scores at once. [A reserve](../reserve.md) now shortens the outage that this causes.
 
 **Cost.** Hubs have two more messages, which 0.5.0 is not sent, and `replays.json` has one more field. After a calibration at a hub of 0.5.0, a plug-in
 that no newer hub has yet cleared repeats every case.

@@ -70,7 +70,7 @@ def test_a_night_is_not_held_back_for_the_cautious_ramp_that_its_own_try_forces(
 def test_nor_is_the_next_night_which_has_the_same_rank_and_ramp(last, now, is_held_back):
     nodes = [NodeCalibration("north", 1, 0.2, None)]
     epochs = mock.Mock(tables=mock.Mock(study=mock.AsyncMock(return_value=nodes)))
-    epoch = Epoch(mock.Mock(rank=3, muted=(), accepted=(2.9, 17.4)), None)
+    epoch = Epoch(mock.Mock(rank=3, muted=(), suspended=(), accepted=(2.9, 17.4)), None)
     with mock.patch.object(worsening, "_sizes_of", side_effect=[Sizes(*last), Sizes(*now)]):
         past = asyncio.run(Past.of(epochs, epoch, is_unattended=True))
         assert bool(asyncio.run(past.objection(epochs, epoch, nodes, mends=False))) == is_held_back

@@ -518,6 +518,12 @@ class AsyncClient:
         """Says whether the hubs may mute and release nodes on live traffic."""
         return await self._act("PUT" if on else "DELETE", "/v1/automatic-muting")
 
+    async def set_automatic_suspension(self, after_s: int | None) -> api.Done:
+        """Says after how long the hubs may suspend a dark member, or with None that they mayn't."""
+        if after_s is None:
+            return await self._act("DELETE", "/v1/automatic-suspension")
+        return await self._act("PUT", f"/v1/automatic-suspension?after_s={after_s}")
+
     async def note_shown(self, questions: list[str]) -> None:
         """Call it before asking labelled cases, so that no later guide relies on them."""
         pages, size_bytes = dict[int, list[str]](), 0

@@ -289,6 +289,7 @@ class Client:
     quarantine = _blocking(AsyncClient.quarantine)
     mute = _blocking(AsyncClient.mute)
     set_automatic_muting = _blocking(AsyncClient.set_automatic_muting)
+    set_automatic_suspension = _blocking(AsyncClient.set_automatic_suspension)
     note_shown = _blocking(AsyncClient.note_shown)
     prune = _blocking(AsyncClient.prune)
     resume = _blocking(AsyncClient.resume)

@@ -19,6 +19,11 @@ The bound is for the main cohort's questions as a whole, so it proves no other c
 
 import math
 
+from msgspec.structs import replace
+
+from concordance.epoch.bridge import own_rule
+from concordance.epoch.record import EpochRecord
+from concordance.epoch.rule import rank_in
 from concordance.merge.rank import RISK
 
 SCREEN = 12  # cases
@@ -32,3 +37,15 @@ def reserve_for(alpha: float) -> float:
 def sample_size(alpha: float) -> int:
     """How many cases show that no more than the reserve have changed."""
     return math.ceil(math.log(RISK) / math.log1p(-reserve_for(alpha)))
+
+
+def with_reserve(record: EpochRecord, reserve: float, questions: int) -> EpochRecord:
+    """A draft with this reserve, or with none for 0. `questions` is `questions_for_table`."""
+    draft = replace(record, number=0, parent=record.number, reserve=reserve)
+    return replace(draft, rank=rank_in(draft, questions))
+
+
+def differ_in_reserve(one: EpochRecord, other: EpochRecord) -> bool:
+    """And in nothing else. Its sets then contain the other's, so neither need bridge the other."""
+    same = replace(one, reserve=other.reserve, rank=other.rank)
+    return one.reserve != other.reserve and own_rule(same) == own_rule(other)

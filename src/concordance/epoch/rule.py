@@ -62,6 +62,8 @@ def rank_in(record: EpochRecord, questions: int, muted: int | None = None) -> in
     questions -= _CASES_FOR_STEPS if record.steps else 0
     if questions < fewest_questions(min(record.alpha, record.table_alpha)):
         return 0
+    if record.suspended and len(record.members) - len(record.left_out) <= record.budget:
+        return 0
     muted = sum(mute.cause != "down" for mute in record.muted) if muted is None else muted
     sizes = {"nodes": len(record.members), "budget": record.budget, "muted": muted}
     sizes["discounted"] = len(record.left_out) - len(record.muted)

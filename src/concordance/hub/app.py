@@ -49,6 +49,8 @@ from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.listening import LinkListener
+from concordance.hub.members.reserving import Reserving
+from concordance.hub.members.suspending import Suspending
 from concordance.hub.muting.driver import Muting
 from concordance.hub.muting.outages import Outages
 from concordance.hub.nodes.drift import DriftCheck
@@ -103,6 +105,10 @@ class Hub:
         peers.marks, peers.on_marks = links.marks.heard, links.hear_marks
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared, saved.passed)
         drift.tell = peers.tell_of_replays
+        if config.is_replica:
+            drift.own_share = slice(
+                sum(e < config.name for e in peers.names), None, len(peers.names) + 1
+            )
         peers.on_replays, peers.of_replays = drift.hear, drift.findings
         replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
         links.stops.read(config.data_dir)
@@ -121,6 +127,7 @@ class Hub:
             )
         catching_up = CatchingUp(peers, replication, epochs, currency, confirmations, audit)
         outages = Outages(epochs, links, peers)
+        suspending = Suspending(epochs, links, peers, outages, orders)
         shown = ShownCases(config.data_dir, secret, peers)
         giving = Giving(orders, tokens, currency)
 
@@ -132,6 +139,7 @@ class Hub:
                 calibrator,
                 Promoter(own, links, peers, confirmations, calibrator),
                 Muting(own, outages, orders, config.automatic_muting),
+                Reserving(own, links),
                 LiveWatch(confirmations.sample if audit else None, own.service),
                 ListLengths(),
             )
@@ -175,6 +183,7 @@ class Hub:
             spot_checks=spot_checks,
             shown=shown,
             services=services,
+            suspending=suspending,
         )
         routes, is_plain = Routes(self.parts), is_loopback(config.http_listen)
         self.server = Server(
@@ -193,6 +202,7 @@ class Hub:
             "replaying cases": drift.run,
             "following the services": services.run,
             "watching for outages": outages.run,
+            "watching for dark members": suspending.run,
             "taking back members": returning if config.automatic_rescoring else None,
             "looking for older cases": partial(disown_older_cases, epochs),
             "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),

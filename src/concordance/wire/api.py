@@ -655,6 +655,10 @@ class Status(Struct, kw_only=True):
     refusing: str | None = None  # why it would refuse a sound question now
     services: list[str] = []  # all of the active epoch's
     active_epoch: int = 0  # its number, even if it lacks the service in the path
+    suspend_after_s: int | None = None  # for how long a member may be dark. None: for ever
+
+
+SUSPEND_AFTER_S = range(10, 366 * 86_400)  # the times that an operator may set
 
 
 class Done(Struct, omit_defaults=True):
@@ -663,6 +667,7 @@ class Done(Struct, omit_defaults=True):
     PUT and DELETE  /v1/quarantines/{name}   (PUT takes ?force=true; without, 409 past the budget)
     PUT and DELETE  /v1/mutes/{name}
     PUT and DELETE  /v1/automatic-muting
+    PUT and DELETE  /v1/automatic-suspension   (PUT takes ?after_s=)
     PUT and DELETE  /v1/members/{name}
     PUT             /v1/revocations/{serial}   (a certificate's serial number, in hexadecimal)
     DELETE          /v1/tokens/{name}
@@ -908,6 +913,7 @@ class Explanation(Struct):
     # Nearest first. In an open epoch, only those that a node named or the caller listed.
     dropped: list[Dropped] = []
     filtered: list[str] = []  # in the set, but not on the caller's list
+    suspended: tuple[str, ...] = ()
     guided: bool = False
     bridged: bool = False
     # False for an epoch of an earlier release. `answers` is then the recorded set, `matches` is

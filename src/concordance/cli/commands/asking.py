@@ -267,7 +267,11 @@ def _strongest(support: dict[str, int]) -> str:
 
 
 def _say_uncounted(answer: "Answer | Explanation") -> None:
-    for label, names in (("Missing", answer.missing), ("Muted", answer.muted)):
+    for label, names in (
+        ("Missing", answer.missing),
+        ("Muted", answer.muted),
+        ("Suspended", answer.suspended),
+    ):
         if names:
             say(f"{label}: {', '.join(names)}")
     if any(kept.precaution for kept in answer.answers):

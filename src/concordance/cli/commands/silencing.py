@@ -1,4 +1,4 @@
-"""`concordance quarantine`, `mute` and `automatic-muting`."""
+"""`concordance quarantine`, `mute`, `automatic-muting` and `automatic-suspension`."""
 
 from enum import StrEnum
 from typing import Annotated
@@ -71,3 +71,17 @@ def automatic_muting(switch: Switch, profile: ProfileOption = None) -> None:
 
     with Client.from_profile(profile) as client:
         say_orders([client.set_automatic_muting(switch is Switch.on)])
+
+
+@app.command()
+def automatic_suspension(
+    after: Annotated[str, typer.Argument(metavar="SECONDS", help="Or `off`.")],
+    profile: ProfileOption = None,
+) -> None:
+    """Let the hubs go on without members that stay dark for so long, or stop them."""
+    from concordance.client.blocking import Client
+
+    if after != "off" and not after.isdecimal():
+        raise ConcordanceError(f"give a whole number of seconds or `off`, not {after!r}")
+    with Client.from_profile(profile) as client:
+        say_orders([client.set_automatic_suspension(None if after == "off" else int(after))])

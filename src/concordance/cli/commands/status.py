@@ -106,6 +106,10 @@ def _say_epoch(view: "Status") -> None:
     if epoch.bridges:
         earlier = ", ".join(map(str, epoch.bridges))
         say(f"A bridge: for now its sets also hold those of epoch {earlier}")
+    if epoch.suspended:
+        say(f"Suspended until they are back: {', '.join(epoch.suspended)}")
+    if epoch.reserve:
+        say("Restarted nodes count while they finish their replays, so sets are larger for now")
     if epoch.conditions:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     if epoch.guide != "off":
@@ -127,6 +131,8 @@ def _say_epoch(view: "Status") -> None:
             + (f" ({live.repeats:,} repeat a question)" if live.repeats else "")
         )
     say(f"Automatic muting is {'on' if view.automatic_muting else 'off'}")
+    if view.suspend_after_s:
+        say(f"Members may be suspended after {view.suspend_after_s:,} s in the dark")
 
 
 def _hub_row(url: str, view: "Status", newest: int) -> tuple[str, ...]:
@@ -151,15 +157,17 @@ def _hub_row(url: str, view: "Status", newest: int) -> tuple[str, ...]:
 
 def _node_row(node: "NodeStatus", calibrated: bool) -> tuple[str, ...]:
     idle = "connected" if node.connected else "not connected"
+    is_seated = node.member or node.suspended
     states = [
-        (not node.member, idle),
+        (node.suspended, "suspended"),
+        (not (node.member or node.suspended), idle),
         (node.missing, f"missing: {node.missing}"),
         (node.muted, f"muted: {node.muted}"),
         (node.quarantined and not node.missing, "quarantined"),
         (node.holds_excluded, "takes no part in a calibration until `node index` runs there"),
         (node.new_snapshot and calibrated, "has a new snapshot for the next calibration"),
-        (calibrated and node.next_member and not node.member, "joins at the next calibration"),
-        (node.member and not node.next_member, "leaves at the next calibration"),
+        (calibrated and node.next_member and not is_seated, "joins at the next calibration"),
+        (is_seated and not node.next_member, "leaves at the next calibration"),
     ]
     state = "; ".join(text for holds, text in states if holds) or "ok"
     expiry, age = _expiry(node.certificate_expires_s), _age(node.snapshot_made_s)

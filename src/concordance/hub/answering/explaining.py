@@ -78,6 +78,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
         supporters=supporters,
         missing=epoch.missing(entry.replies),
         muted=epoch.summary.muted,
+        suspended=epoch.summary.suspended,
         not_excluded=describe_not_excluded(epoch, choices, not_excluded),
         liars_tolerated=record.budget if is_recomputed else None,
         is_recomputed=is_recomputed,

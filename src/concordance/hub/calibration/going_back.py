@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochRecord
 from concordance.epoch.rule import questions_for_table
 from concordance.epoch.services import fits_beside
+from concordance.epoch.suspension import carried
 from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
 from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.calibration.scoring import require_caller
@@ -54,7 +55,8 @@ async def go_back(
     record, calibration = old = await epochs.load(number)
     undoings = [_Undoing(epochs, links, old, first, seen)]
     for other in await epochs.others():
-        if not fits_beside(record, other):
+        suspended = carried(other, undoings[0].panel.names, record.budget)
+        if not fits_beside(replace(record, suspended=suspended), other):
             undoings.append(
                 await _following(ServiceEpochs(epochs.whole, other.service), links, record)
             )
@@ -91,7 +93,12 @@ class _Undoing:
         self.service = record.service
         names, scorers = [e.name for e in record.members], [e.fingerprint for e in record.members]
         terms = CALIBRATION, names, scorers, record.budget, record.deadline_ms
-        self.panel = Panel(*terms, catalogue=calibration.catalogue, readers=record.readers)
+        self.panel = Panel(
+            *terms,
+            catalogue=calibration.catalogue,
+            readers=record.readers,
+            suspended=frozenset(carried(first.record, names, record.budget)),
+        )
 
     async def check(self, roster: list[str]) -> None:
         (record, calibration), links = self.old, self._links
@@ -119,6 +126,8 @@ class _Undoing:
         down |= {each.name for each in record.members if not each.fingerprint}
         down -= {each.name for each in mutes.muted if each.cause == "operator"}
         mutes = mutes.muting(down, "down", "it was down at that calibration", time.time())
+        suspended = carried(newest.record, self.panel.names, record.budget)
+        record = replace(record, suspended=suspended, reserve=0.0)
         draft = mutes.applied_to(record, questions_for_table(*self.old))
         if mutes.free_places(record.budget) < 0 or not draft.rank:
             raise _refusal(record, "its cases can't pay for the nodes that are muted now")
@@ -161,6 +170,7 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
     if not _confirmed(old) <= _confirmed(newest):
         return "it has confirmed cases that were left out since, and may have been erased"
     lacking = [e.name for e in record.members if links.absence(e.name, e.fingerprint, None)]
+    lacking = [name for name in lacking if name not in newest.record.suspended]
     if len(lacking) > record.budget:
         return f"{', '.join(lacking)} are away, or no longer have its snapshots"
     return None

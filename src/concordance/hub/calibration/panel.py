@@ -40,14 +40,16 @@ def panel_of(
     catalogue: Catalogue | None,
     staying: Collection[Member] = (),
     evidence: Evidence = "notes",
+    suspended: Collection[str] = (),
 ) -> Panel:
     """The members to ask, with their newest fingerprints. Refuses if too many are away.
 
-    Those that are `staying` are asked as they were, if they still can be.
+    Those that are `staying` are asked as they were, if they still can be. Those that are
+    `suspended` are asked if they are there, and are not missed if they aren't.
     """
     away = [name for name in names if links.absence(name, "", None)]
     # A node that has only stalled is asked once it is back, and not lost for the whole epoch.
-    lost = [name for name in away if links.absence(name, "", None) != STALLED]
+    lost = [name for name in away if name in suspended or links.absence(name, "", None) != STALLED]
     newest = ("" if name in lost else links.by_name[name].newest for name in names)
     fingerprints = [each or _NEVER_REACHED for each in newest]
     linked = ((name, links.by_name[name].channel) for name in names if name not in lost)
@@ -55,13 +57,16 @@ def panel_of(
     if evidence == "reference":  # a node that can't score those declines
         readers = dict.fromkeys(names, REFERENCE)
     for each in staying:
+        if each.name in suspended and each.name in lost:
+            continue
         if each.name in links.by_name and each.fingerprint in links.by_name[each.name].fingerprints:
             fingerprints[names.index(each.name)] = each.fingerprint
             if not each.reader:
                 readers.pop(each.name, None)
     terms = CALIBRATION, names, fingerprints, budget, deadline_ms
-    panel = Panel(*terms, catalogue=catalogue, readers=readers)
-    if len(lost) > budget:
+    excused = frozenset(away).intersection(suspended)
+    panel = Panel(*terms, catalogue=catalogue, readers=readers, suspended=excused)
+    if len(lost := [name for name in lost if name not in excused]) > budget:
         raise too_many_down(away, panel, f". {links.advice_on(lost, budget)}")
     return panel
 
@@ -93,7 +98,7 @@ def panel_following(
         if each.fingerprint not in ("", own[each.name].fingerprint if each.name in own else ""):
             own[each.name] = replace_fields(each, reader=READER)
     terms = leader.budget, previous.deadline_ms, catalogue
-    panel = panel_of(links, names, *terms, own.values(), previous.evidence)
+    panel = panel_of(links, names, *terms, own.values(), previous.evidence, leader.suspended)
     pairs = zip(names, panel.fingerprints, strict=True)
     agreed = [
         e if name in own and own[name].fingerprint == e else _NEVER_REACHED for name, e in pairs
@@ -109,6 +114,7 @@ def part_of(panel: Panel, names: Collection[str]) -> Panel:
         names=[panel.names[seat] for seat in seats],
         fingerprints=[panel.fingerprints[seat] for seat in seats],
         budget=min(len(seats[1:]), panel.budget),
+        suspended=frozenset(),
     )
 
 
@@ -116,7 +122,7 @@ async def hear_witnesses(links: NodeLinks, panel: Panel) -> None:
     """Waits for the lists of all but the budget, which include a witness of each removal."""
 
     def unheard() -> list[str]:
-        return [name for name in panel.names if not links.pins.witnesses.is_heard(name)]
+        return links.pins.witnesses.unheard(e for e in panel.names if e not in panel.suspended)
 
     if not await links.changes.until(lambda: len(unheard()) <= panel.budget, _PINS_S):
         raise too_many_down(unheard(), panel)
@@ -237,10 +243,10 @@ async def catalogue_prepared(
     try:
         started_s = time.monotonic()
         await until(
-            lambda: len(absences()) <= panel.budget or none_is_preparing(), _LONGEST_PREPARE_S
+            lambda: len(absences()) <= panel.may_lack or none_is_preparing(), _LONGEST_PREPARE_S
         )
         absent = {name: reason for name, reason in absences().items() if reason != STALLED}
-        if len(absent) > panel.budget:  # a stall is left to the scoring, which waits for it
+        if len(absent) > panel.may_lack:  # a stall is left to the scoring, which waits for it
             name, reason = next(iter(absent.items()))
             raise too_many_down(list(absent), panel, f". As for {name}, {reason}")
         await until(none_is_preparing, time.monotonic() - started_s + _LAST_PREPARE_S)

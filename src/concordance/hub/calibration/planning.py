@@ -13,6 +13,7 @@ from concordance.epoch.record import (
     ScoredQuestion,
 )
 from concordance.epoch.services import placed_among
+from concordance.epoch.suspension import carried
 from concordance.hub.calibration.panel import (
     changed_unsaid,
     differs_from,
@@ -212,7 +213,9 @@ class Planner:
         check_size(len(panel.names), panel.budget, len(questions.everything))
         cap = _fixed_cap(request, first.record if first else None, previous)
         outline = self._outline(request, previous, questions, panel, cap, alpha)
-        outline = placed_among(replace(outline, service=service), previous, others)
+        suspended = carried(previous or next(iter(others), None), panel.names, panel.budget)
+        outline = replace(outline, service=service, suspended=suspended)
+        outline = placed_among(outline, previous, others)
         outline = await asyncio.to_thread(confirmed_cases.paid_for, outline, questions, period)
         parts = questions, panel, outline, heeded, stamp, returning, first
         plan = Plan(request, read, first, newest, *parts, promotes, following)
@@ -289,9 +292,9 @@ class Planner:
         evidence = _evidence(request, previous, questions)
         if previous and (returning or promotes):
             names = [each.name for each in previous.members]
-            terms = previous.budget, previous.deadline_ms
+            terms = previous.budget, previous.deadline_ms, questions.catalogue
             staying = [each for each in previous.members if each.name not in returning]
-            return panel_of(self._links, names, *terms, questions.catalogue, staying, evidence)
+            return panel_of(self._links, names, *terms, staying, evidence, previous.suspended)
         names = self.roster
         if previous and request.if_changed:  # a newcomer that can't score would spend the budget
             seated = {each.name for each in previous.members}
@@ -307,8 +310,9 @@ class Planner:
         # A service's new cases are no reason to change the other services' sets.
         keeps_scorers = (request.questions is not None or request.remove) and not request.if_changed
         staying = scorers_in_use(self._links, others, names) if keeps_scorers else []
-        terms = budget, deadline_ms
-        return panel_of(self._links, names, *terms, questions.catalogue, staying, evidence)
+        suspended = carried(previous or next(iter(others), None), names, budget)
+        terms = budget, deadline_ms, questions.catalogue
+        return panel_of(self._links, names, *terms, staying, evidence, suspended)
 
     def _outline(
         self,

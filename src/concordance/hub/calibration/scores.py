@@ -155,7 +155,7 @@ def _seats_down(plan: Plan, scope: Scope, down: set[str]) -> list[int]:
     absent = down.union(scope.rows.still_down if scope.rows else ())
     if scope.returning and scope.returning <= absent:
         raise HubRefusal("calibration_failed", "they answered under half of the cases")
-    if len(absent) > scope.outline.budget:
+    if len(absent - plan.panel.suspended) > scope.outline.budget:
         raise too_many_down(sorted(absent), plan.panel)
     return plan.panel.seats_of(absent)
 

@@ -163,7 +163,7 @@ class Scoring:
                 f"the slowest node, {name}, scored {rate_per_s:.0f} cases a second; more live "
                 "questions than that may make it late"
             ]
-        self.capacity_per_s = sorted([each.rate_per_s(took_s) for each in paces])[panel.budget]
+        self.capacity_per_s = sorted([each.rate_per_s(took_s) for each in paces])[panel.may_lack]
         scored = await in_turns(sheet.scored(), _CASES_AT_ONCE)
         rate_per_s = min(rate_per_s, _REPEATS_IN_A_PERIOD / self._period_s)
         repeats = await ask_again(self._fanout, self._panel, scored, rate_per_s, self._check_caller)
@@ -185,7 +185,7 @@ class Scoring:
     def down_seats(self, shares: Sequence[float]) -> list[int]:
         """The nodes with `answered_shares` under a half. More than the budget is a failure."""
         down = [seat for seat, share in enumerate(shares) if share < 0.5]
-        if len(down) > self._panel.budget:
+        if len(down) > self._panel.may_lack:
             cause = f". {explain_unrepeatable(self._unrepeatable)}" if self._unrepeatable else ""
             raise too_many_down([self._panel.names[seat] for seat in down], self._panel, cause)
         return down
@@ -231,11 +231,11 @@ class Scoring:
                 if gives_way and admission.shed > shed:
                     await asyncio.sleep(_GIVE_WAY_S)
                     shed = admission.shed
-                self._progress.done = sorted([each.tried for each in paces])[panel.budget]
+                self._progress.done = sorted([each.tried for each in paces])[panel.may_lack]
                 self._check_caller()
-                busy = set(awaited(paces, panel.budget, self._floor_per_s, lowest_per_s, now_s))
+                busy = set(awaited(paces, panel.may_lack, self._floor_per_s, lowest_per_s, now_s))
                 lacking = [at for at, e in enumerate(paces) if not e.is_through and at not in busy]
-                if len(lacking) <= panel.budget:
+                if len(lacking) <= panel.may_lack:
                     had_enough_s = now_s
                     if not busy:
                         return now_s
@@ -261,11 +261,12 @@ def answered_shares(scored: Sequence[ScoredQuestion]) -> list[float]:
 
 def too_many_down(names: list[str], panel: Panel, cause: str = "") -> HubRefusal:
     """The refusal of a calibration that lacks more nodes than the budget."""
+    names = [name for name in names if name not in panel.suspended]
     # A panel of a few members has its budget lowered, so that it fails if all of them are down.
-    budget = f", and the budget is {panel.budget}" if len(names) < len(panel.names) else ""
+    budget = f", and the budget is {panel.budget}" if len(names) < panel.size else ""
     return HubRefusal(
         "too_many_missing",
-        f"calibration failed: {len(names)} of {len(panel.names)} nodes are down, late or failing"
+        f"calibration failed: {len(names)} of {panel.size} nodes are down, late or failing"
         f"{budget}: {', '.join(names)}{cause}",
         missing=names,
     )

@@ -67,9 +67,10 @@ class Past(NamedTuple):
             return Past(record, nodes)
         accepted = now = await _sizes_of(epochs, parent)
         has_mutings = any(each.cause != "down" for each in record.muted)
+        has_mutings |= bool(record.suspended)
         if record.accepted:
             accepted = Sizes(*record.accepted)
-        elif has_mutings:
+        elif has_mutings or record.reserve:
             accepted = await _sizes_of(epochs, await epochs.load(await epochs.first_to_use(record)))
         limit = Sizes(*map(max, accepted, now)) if has_mutings else accepted
         return Past(record, nodes, accepted, limit, min(limit.bound, now.bound), now)

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 
 from concordance.epoch.bridge import Holds
 from concordance.epoch.record import FORMAT_VERSION, Bridged, EpochRecord, digest
+from concordance.epoch.reserve import differ_in_reserve
 from concordance.epoch.state import Entry
+from concordance.epoch.suspension import stops
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.nodes.links import NodeLinks
@@ -97,9 +99,11 @@ class Bridges:
         return self.earlier.get((service, bridged)) or await self._read(entry, service)
 
     def _fitted(self, bridged: Bridged, earlier: Epoch, draft: Epoch) -> Bridged | None:
-        """With the members that have changed. None if it has promised nothing."""
+        """With the members that have changed. None if it promised nothing, or needs no bridge."""
         old = earlier.record
         if not old.is_answerable or why_unproven(*earlier):
+            return None
+        if stops(old, draft.record.suspended) or differ_in_reserve(old, draft.record):
             return None
         now = {each.name: each.fingerprint for each in draft.record.members}
         changed = self._caught_in(earlier).union(bridged.changed)

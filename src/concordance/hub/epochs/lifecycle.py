@@ -121,7 +121,9 @@ def successor_of(number: int, draft: Epoch) -> Change:
     return change
 
 
-def _whole_successor_of(number: int, draft: WholeEpoch) -> WholeChange:
+def whole_successor_of(number: int, draft: WholeEpoch) -> WholeChange:
+    """The change that gives `draft` if epoch `number` is the newest, or else gives up."""
+
     async def change(newest: WholeEpoch | None) -> WholeEpoch:
         if newest is None or newest.record.number != number:
             raise Superseded(number)
@@ -511,7 +513,7 @@ class Epochs:
                 ending = self._bridges.has_one_to_end
                 draft = WholeEpoch(Epoch(*e) if ending(e.record) else e for e in epoch.values())
                 try:
-                    await self._save(_whole_successor_of(epoch.record.number, draft))
+                    await self._save(whole_successor_of(epoch.record.number, draft))
                 except Superseded:
                     continue
                 except ConcordanceError as error:
@@ -594,7 +596,7 @@ class Epochs:
                 draft = epoch.with_records(replace(each, number=0) for each in epoch.records)
                 log.warning("epoch %d cannot take effect; giving it a new number", number)
                 try:
-                    await self._save(_whole_successor_of(number, draft))
+                    await self._save(whole_successor_of(number, draft))
                 except ConcordanceError as error:
                     log.warning("could not finish epoch %d: %s", number, error)
 

@@ -40,6 +40,7 @@ class Tables:
         self._files = files
         self._in_use: dict[str, Built] = {}
         self._last: dict[str, Built] = {}  # a draft's, which its epoch will soon want
+        self._ahead: dict[object, dict[str, Built]] = {}  # by whoever expects to propose them
         self._changes = Changes()
         self._worker = Worker()
         self._working = asyncio.Lock()
@@ -124,6 +125,23 @@ class Tables:
             del self._trials[task]
         return None if task.cancelled() else task.result()
 
+    async def build_ahead(self, owner: object, drafts: Iterable[Epoch]) -> None:
+        """As trials, but they stay until `forget_ahead`, or until the owner wants others."""
+        wanted = {key_of(each.record): each for each in drafts}
+        held = self._ahead.get(owner, {})
+        held = self._ahead[owner] = {key: held[key] for key in wanted.keys() & held.keys()}
+        for key, draft in wanted.items():
+            if key not in held and await self.trial(*draft) and (built := self._at_hand(key)):
+                held[key] = built
+
+    def forget_ahead(self, owner: object) -> None:
+        """Drops what was built ahead for it, unless an epoch uses that."""
+        self._ahead.pop(owner, None)
+
+    def _at_hand(self, key: str) -> Built | None:
+        stores = self._in_use, self._last, *self._ahead.values()
+        return next((each[key] for each in stores if key in each), None)
+
     @contextmanager
     def claimed(self, sparing: str = "") -> Iterator[None]:
         """Lets no trial begin, and ends any but that of one key. The child dies with it."""
@@ -161,10 +179,10 @@ class Tables:
 
     async def _built(self, record: EpochRecord, calibration: Calibration) -> Built:
         key = key_of(record)
-        if built := self._in_use.get(key) or self._last.get(key):
+        if built := self._at_hand(key):
             return built
         async with self._working:
-            if built := self._in_use.get(key) or self._last.get(key):
+            if built := self._at_hand(key):
                 return built
             self._last, started_s = {}, time.monotonic()
             if built := await asyncio.to_thread(self._files.read, key):

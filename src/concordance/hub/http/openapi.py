@@ -37,6 +37,16 @@ _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "min
 _REVISION = {"name": "revision", "in": "query", "schema": {"type": "integer", "minimum": 1}}
 _REQUEST = {"name": "request", "in": "query", "schema": {"type": "string", "minLength": 8}}
 _SEEN = {"name": "seen_epoch", "in": "query", "schema": {"type": "integer", "minimum": 0}}
+_AFTER = {
+    "name": "after_s",
+    "in": "query",
+    "required": True,
+    "schema": {
+        "type": "integer",
+        "minimum": api.SUSPEND_AFTER_S[0],
+        "maximum": api.SUSPEND_AFTER_S[-1],
+    },
+}
 _WITHOUT_REVISION = (
     "calibrate",
     "recompute",
@@ -148,6 +158,10 @@ _OPERATIONS = {
     "lift_mute": _Operation("delete", "/v1/mutes/{name}", "Unmute a node", codes=_NEW_EPOCH),
     "start_automatic_muting": _Operation("put", "/v1/automatic-muting", "Let hubs mute nodes"),
     "stop_automatic_muting": _Operation("delete", "/v1/automatic-muting", "Stop hubs muting"),
+    "start_automatic_suspension": _Operation(
+        "put", "/v1/automatic-suspension", "Let hubs suspend dark members", query=(_AFTER,)),
+    "stop_automatic_suspension": _Operation(
+        "delete", "/v1/automatic-suspension", "Stop hubs suspending"),
     "move_hubs": _Operation(
         "put", "/v1/addresses", "Say where the hubs now are", body=Addresses, codes=("conflict",)),
     "resume": _Operation(

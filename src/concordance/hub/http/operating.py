@@ -39,6 +39,7 @@ from concordance.hub.ledger.addresses import moving, unordered
 from concordance.hub.ledger.callers.tokens import draw_token
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.standing import Values, key_of, pruning_of
+from concordance.hub.members.suspending import SUSPEND_AFTER
 from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
 from concordance.hub.refusal import HubRefusal, explained_by
@@ -323,6 +324,22 @@ class Operating:
         )
         stay = "; nodes that are muted stay so until you lift it" if state == "off" else ""
         return done(caller, f"automatic muting is {state}{stay}", remark)
+
+    async def suspension(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """PUT or DELETE /v1/automatic-suspension, to set its time or switch it off on every hub."""
+        after_s, allowed = 0, api.SUSPEND_AFTER_S
+        message = "no more members will be suspended; any that are stay so until they are back"
+        if request.method == "PUT":
+            given = request.query_params.get("after_s", "")
+            after_s = int(given) if re.fullmatch("[0-9]{1,9}", given) else 0
+            if after_s not in allowed:
+                detail = f"`after_s` is a number of seconds from {allowed[0]} to {allowed[-1]}"
+                raise HubRefusal("invalid_request", detail)
+            self._hub.epochs.require_newest_format()
+            message = f"members that stay dark for {after_s} s may be suspended"
+        order = {key_of("switch", SUSPEND_AFTER): str(after_s)}
+        remark = await self._giving.give(lambda: order, caller, attempt_of(request))
+        return done(caller, message, remark)
 
     async def member(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/members/NAME, and any names in `also`, for the next calibration."""

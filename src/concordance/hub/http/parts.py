@@ -19,6 +19,7 @@ from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.currency import Currency
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.standing import StandingOrders
+from concordance.hub.members.suspending import Suspending
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.services import Services
@@ -51,6 +52,7 @@ class Parts:
     spot_checks: SpotChecks | None
     shown: ShownCases
     services: Services
+    suspending: Suspending
 
     def required_audit(self) -> Audit:
         """The audit record, or a refusal if this hub keeps none."""

@@ -107,6 +107,7 @@ class Routes:
             route("PUT DELETE", "/v1/quarantines/{name}", "admin", operating.quarantine),
             route("PUT DELETE", "/v1/mutes/{name}", "admin", operating.mute),
             route("PUT DELETE", "/v1/automatic-muting", "admin", operating.automatic_muting),
+            route("PUT DELETE", "/v1/automatic-suspension", "admin", operating.suspension),
             route("PUT DELETE", "/v1/members/{name}", "admin", operating.member),
             route("PUT", "/v1/revocations/{serial}", "admin", operating.revoke_certificate),
             route("PUT", "/v1/addresses", "admin", operating.move_hubs),

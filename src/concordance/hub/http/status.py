@@ -11,6 +11,7 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
+from concordance.hub.nodes.links import PROVING
 from concordance.hub.nodes.outcome import Panel
 from concordance.version import __version__
 from concordance.wire.api import DEFAULT_SERVICE, NodeStatus, ReplicaStatus, Status
@@ -57,6 +58,7 @@ def status_of(hub: Parts, service: str = "") -> Status:
         addresses_number=hub.addresses.number,
         signed_addresses=hub.addresses.encoded,
         services=list(hub.epochs.served),
+        suspend_after_s=hub.suspending.after_s,
         active_epoch=hub.epochs.active.record.number if hub.epochs.active else 0,
     )
     status.to_do = steps_after_upgrade(status, epoch.unaskable_share if epoch else 0)
@@ -113,6 +115,7 @@ def alerts_of(hub: Parts, status: Status) -> dict[str, str | None]:
     free_bytes = status.disk_free_bytes or 0
     raised = {
         "budget_spent": epoch and _budget_spent(hub, status, epoch.record.budget),
+        "suspension": _suspension(hub, status),
         "no_majority": _no_majority(hub),
         "replica_unreachable": _unreachable(hub, status.replicas),
         "answering_hub_unreachable": _unreachable(hub, status.answering_hubs),
@@ -143,6 +146,12 @@ def _budget_spent(hub: Parts, status: Status, budget: int) -> str | None:
     if missing >= budget > 0:
         return f"{count} missing, and one more means refusals"
     return None
+
+
+def _suspension(hub: Parts, status: Status) -> str:
+    names = ", ".join(node.name for node in status.nodes if node.suspended)
+    said = names and f"hubs go on without {names}, so sets are larger", hub.suspending.problem
+    return "; ".join(filter(None, said))
 
 
 def _no_majority(hub: Parts) -> str | None:
@@ -209,16 +218,20 @@ def _node(hub: Parts, epoch: PreparedEpoch | None, name: str, next_member: bool)
         catalogue = epoch.panel.catalogue_digest
         muted = next((reason(mute) for mute in epoch.record.muted if mute.name == name), None)
     link = hub.links.by_name.get(name)
+    is_suspended = epoch is not None and name in epoch.panel.suspended
     node = NodeStatus(
         name=name,
         connected=link is not None,
-        member=seat is not None,
+        member=seat is not None and not is_suspended,
+        suspended=is_suspended,
         next_member=next_member,
         missing=hub.links.absence(name, fingerprint, replay_key, catalogue),
         muted=muted,
         quarantined=name in hub.links.quarantined,
         stopping=hub.links.stops.is_stopping(name, time.monotonic()),
     )
+    if epoch and epoch.record.reserve and node.missing == PROVING:
+        node.missing = None
     if link and epoch and not node.missing:
         node.failed_in_a_row, node.missing = hub.readiness.failure_of(
             link, epoch.record.number

@@ -22,6 +22,8 @@ import logging
 import time
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from concordance.epoch import fence
 from concordance.epoch.record import Membership
 from concordance.hub.consensus.archive import RESTORE_JUMP
@@ -140,6 +142,8 @@ class Incarnations:
         if record := entry and await replication.archive.record(entry):
             found = [fence.membership(record), *fence.still_open(record, replication.state.fenced)]
         if self._is_epoch_lost():
+            if record and record.suspended:  # a lost epoch may have suspended others instead
+                found.append(fence.membership(replace(record, suspended=())))
             roster = self._orders.roster(self._configured)
             found.append(Membership(tuple(roster), max(len(roster) - 1, 0) // 3, 0))
         return found

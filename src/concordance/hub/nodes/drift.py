@@ -110,6 +110,7 @@ class DriftCheck:
         self.caught = dict(caught or {})  # by name
         self.passed = dict(passed or {})  # likewise
         self.tell: Callable[[AboutReplays], None] = lambda news: None  # the other hubs
+        self.own_share = slice(0)  # of a sweep's first cases, which this hub asks before the rest
         self.silent: set[str] = set()  # the nodes that gave no scores at their last check
         # By name: the process that passed its first replays.
         self.cleared = dict(cleared or {})
@@ -144,8 +145,8 @@ class DriftCheck:
             passed, needed = verdicts.count(None), len(record.serving) - record.budget
             at_work = verdicts.count(UNCHECKED) + verdicts.count(PROVING)
             is_awaited = passed < needed <= passed + at_work
-            if record.reserve or self._is_shown(record):  # so an epoch with a reserve may follow
-                is_awaited &= passed + verdicts.count(PROVING) < needed
+            if is_awaited and self._is_shown(record):  # it has a reserve, or one may follow
+                is_awaited = passed + len(self.sampling(record)) < needed
             return key not in self._subjects or not is_awaited  # a later epoch may have ended it
 
         # Slow plug-ins that have just started need longer, and no question could do without them.
@@ -422,7 +423,7 @@ class DriftCheck:
         # Version 0.5.0 also forgot a catch when another node was scored. It counts meanwhile.
         is_suspect = has_passed and bool(self._against(subject, seat, with_row=False))
         if is_suspect or (link.runs_plugin and self._owes_every_case(subject, seat, link)):
-            subject.begin_sweep(seat, process, self._random)
+            subject.begin_sweep(seat, process, self._random, self.own_share)
         sweep = standing.sweep
         for _ in range(_MOST_ROUNDS + len(sweep.left)):
             is_over = self._links.by_name.get(name) is not link or subject.key not in self._subjects

@@ -42,9 +42,8 @@ class Failing:
         self.last_s, count = now_s, outcome.states.count
         if not outcome.answerable:
             unasked = count(NodeState.AWAY) + count(NodeState.QUARANTINED)
-            unasked -= len(outcome.panel.suspended)
             failed = count(NodeState.PENDING) + count(NodeState.FAILED) + count(NodeState.LOST)
-            self.refusals += unasked <= outcome.panel.budget < unasked + failed
+            self.refusals += unasked <= outcome.panel.may_lack < unasked + failed
         if not self._runs and None not in outcome.replies:
             return
         epoch = outcome.panel.epoch

@@ -249,6 +249,11 @@ class NodeLinks:
             return STALLED
         return self._unfitness(name, fingerprint, replay_key, catalogue)
 
+    def absence_from(self, panel: Panel, name: str) -> str | None:
+        """`absence` by the panel's terms, though with no reserve and no suspension."""
+        fingerprint = panel.fingerprints[panel.seats[name]] if name in panel.seats else ""
+        return self.absence(name, fingerprint, panel.replay_key, panel.catalogue_digest)
+
     def _unfitness(
         self, name: str, fingerprint: str, replay_key: bytes | None, catalogue: bytes
     ) -> str | None:

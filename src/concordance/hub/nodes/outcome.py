@@ -49,6 +49,7 @@ class Panel:
         self.deadline_s = self.deadline_ms / 1000
         self.size = len(self.names) - len(self.suspended)
         self.quorum = self.size - self.budget
+        self.may_lack = self.budget + len(self.suspended)  # of all its names
         self.tolerated = self.budget + self.slack  # bad nodes that must not count as load
         # So many may be missing with no look at the set, since the bound allows for them. Liars can
         # make that useless, and must not thereby have every stall cost the deadline.
@@ -148,7 +149,7 @@ class Outcome(Struct, frozen=True):
     @property
     def has_quorum(self) -> bool:
         """Whether all but the budget of members have valid replies."""
-        return len(self.replies) - self.replies.count(None) >= self.panel.quorum
+        return self.replies.count(None) <= self.panel.may_lack
 
     def named(self, *states: NodeState) -> frozenset[str]:
         """The members that are in any of these states."""

@@ -130,13 +130,16 @@ class Replayed:
             self._rows[seat] = name_of_row(fingerprint, seat, self._all)
         return self._rows[seat]
 
-    def begin_sweep(self, seat: int, process: bytes, dice: random.Random) -> None:
+    def begin_sweep(self, seat: int, process: bytes, dice: random.Random, own: slice) -> None:
         """Starts a process that has yet to pass on every case, unless it has begun already."""
         if self.standings[seat].sweep.process == process:
             return
-        turns = {id(each): turn for turn, part in enumerate(self._first) for each in part}
+        parts = [each for part in self._first for each in (part[own], part)]
+        turns = {id(each): turn for turn, part in reversed([*enumerate(parts)]) for each in part}
         cases = [each for each in self.cases if is_recorded(each, seat)]
-        cases = sorted(dice.sample(cases, len(cases)), key=lambda each: turns.get(id(each), 2))
+        cases = sorted(
+            dice.sample(cases, len(cases)), key=lambda each: turns.get(id(each), len(parts))
+        )
         sweep = self.standings[seat].sweep = Sweep(process, cases)
         sweep.unshown = turns.keys() & set(map(id, cases)) if turns else None
 

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from http import HTTPStatus
 from itertools import accumulate, islice
@@ -52,12 +52,17 @@ def _answers_past_the_budget(history: History) -> Iterator[str]:
     for call, answer in history.answers():
         if (epoch := history.epochs.get(answer.epoch)) is None:
             continue  # P3 reports it
-        members, silent = set(epoch.summary.members), silences.certain(call)
+        members, silent = (
+            set(epoch.summary.members) - {*epoch.summary.suspended},
+            silences.certain(call),
+        )
         absent = (silent & members) | set(answer.missing)
         if answer.trace:
             absent |= members - answer.trace.support.keys()
         if len(absent) > epoch.summary.budget:
             yield f"{answer.answer_id} was given with {len(absent)} nodes silent"
+        elif {*answer.suspended} != {*epoch.summary.suspended}:
+            yield f"{answer.answer_id} does not name those that its epoch has suspended"
         elif unlisted := sorted(absent - {*answer.missing, *answer.muted}):
             yield f"{answer.answer_id} does not list {unlisted[0]}, which was silent, as missing"
 
@@ -214,8 +219,18 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
         served = {rules[number] for number in (answer.epoch, *bridged)}
         for number, asked_s in last_asked_s.items():
             is_soon = number < answer.epoch and (call.returned_s or 0) < asked_s + history.bridge_s
-            if is_soon and rules[number] not in served:
+            is_dropped = is_soon and rules[number] not in served
+            if is_dropped and not _is_exposed(history.epochs, number, answer.epoch):
                 yield f"{answer.answer_id} lacks the sets of epoch {number}, which had just ended"
+
+
+def _is_exposed(epochs: Mapping[int, EpochDetail], earlier: int, later: int) -> bool:
+    """Whether the manual says that no bridge need serve the earlier epoch in the later one."""
+    old = epochs[earlier].summary
+    return any(
+        len({*new.suspended} - {*old.suspended}) > old.budget or new.reserve != old.reserve
+        for new in (each.summary for number, each in epochs.items() if earlier < number <= later)
+    )
 
 
 def _own_rule(detail: EpochDetail) -> int:

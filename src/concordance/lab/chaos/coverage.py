@@ -88,7 +88,7 @@ def honest_sets_dropped(history: History, past_budget: bool = False) -> Iterator
         if answer.trace is None or (epoch := history.epochs.get(answer.epoch)) is None:
             continue
         summary = (epoch := epoch.of(answer.trace)).summary
-        unmuted = set(summary.members) - {*summary.muted, *summary.discounted}
+        unmuted = set(summary.members) - {*summary.muted, *summary.discounted, *summary.suspended}
         liars, missing = unmuted & history.lies.keys(), unmuted - answer.trace.support.keys()
         if summary.rule != WHOLE_VOTES or not _is_judged(summary, liars, missing, past_budget):
             continue

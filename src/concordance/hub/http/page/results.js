@@ -352,7 +352,8 @@ function relianceSection(answer, epoch, listed, chosen) {
   ];
   const names = (label, all) => all.length && paragraph("hint", `${label}: ${all.join(", ")}`);
   const isSameEpoch = epoch.number === answer.epoch;
-  const absent = [...answer.missing, ...answer.muted];
+  const suspended = answer.suspended ?? [];
+  const absent = [...new Set([...answer.missing, ...answer.muted, ...suspended])];
   const discounted = isSameEpoch ? (epoch.discounted ?? []).filter((name) => !absent.includes(name)) : [];
   const counting = epoch.members.length - absent.length - discounted.length;
   const tally = `${counting} of ${counted(epoch.members.length, "hospital")} counted`;
@@ -373,6 +374,7 @@ function relianceSection(answer, epoch, listed, chosen) {
       ),
       names("Did not reply", answer.missing),
       names("Left out by the service", answer.muted),
+      names("Suspended while they are offline", suspended),
       names("Discounted, so counted only for conditions that are too rare to exclude", discounted),
       paragraph("hint", `For the operator: answer ${answer.answer_id}, in epoch ${answer.epoch}`),
     ),

@@ -1,0 +1,74 @@
+"""Every node has a model that takes 40 ms for each question, and they all restart together."""
+
+import time
+
+import pytest
+
+from concordance.client.errors import Refusal, Unreachable
+from concordance.lab.synth.workload import write_workload
+from concordance.node.config import ScorerConfig
+from tests.clusters import eventually
+from tests.simulation.machine.scheduler import world
+from tests.simulation.plug_in import FACTORY
+
+pytestmark = [pytest.mark.simulated, pytest.mark.long]
+
+QUESTION_S = 0.04
+
+
+@pytest.fixture
+def consortium(make_consortium, tmp_path):
+    write_workload(tmp_path, hospitals=4, documents=300, seed=0, plain=True)
+    consortium = make_consortium(tmp_path, budget=1, scorer=FACTORY, bridge_s=60)
+    consortium.first_epoch(1_000)
+    for name in consortium.nodes:
+        world.host(name).scoring_s = QUESTION_S
+        consortium.cluster.configure(name, scorer=ScorerConfig(FACTORY))  # one call at a time
+    return consortium
+
+
+def seconds_to_answer(consortium, limit_s):
+    began_s = time.monotonic()
+    while True:
+        try:
+            consortium.ask()
+            return time.monotonic() - began_s
+        except (Refusal, Unreachable):
+            assert time.monotonic() - began_s < limit_s
+            time.sleep(0.25)
+
+
+def epoch_of(consortium):
+    return consortium.cluster.status("hub-0").epoch
+
+
+@pytest.mark.parametrize("with_hubs", [False, True], ids=["nodes", "hubs too"])
+def test_answers_are_back_in_15_s_and_the_rank_pays_meanwhile(consortium, with_hubs):
+    before, names = epoch_of(consortium), [*consortium.nodes, *consortium.hubs * with_hubs]
+    consortium.cluster.stop(*names)
+    consortium.cluster.restart(*names, wait=False)
+    took_s = seconds_to_answer(consortium, 60)
+    print(f"answered after {took_s:.1f} s")
+    assert took_s < 15
+    assert epoch_of(consortium).reserve == 0.025
+    assert epoch_of(consortium).rank < before.rank / 2
+    began_s = time.monotonic()
+    while epoch_of(consortium).reserve:
+        assert time.monotonic() - began_s < 60
+        consortium.ask(index=int(time.monotonic() - began_s))
+        time.sleep(1)
+    print(f"the reserve lasted {time.monotonic() - began_s:.1f} s")
+    answer = consortium.ask()
+    assert (epoch_of(consortium).rank, answer.bridged, answer.missing) == (before.rank, False, [])
+
+
+def test_no_reserve_is_taken_while_enough_nodes_count_or_their_checks_are_quick(consortium):
+    first = consortium.ask().epoch
+    consortium.cluster.restart(consortium.nodes[0], wait=False)
+    time.sleep(2)
+    eventually(lambda: not consortium.ask().missing, 60)
+    for name in consortium.nodes:
+        world.host(name).scoring_s = QUESTION_S / 20
+    consortium.cluster.restart(*consortium.nodes)
+    time.sleep(10)
+    assert consortium.ask().epoch == first
