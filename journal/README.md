@@ -117,6 +117,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A ledger that forgets its entries](compacting-the-ledger.md)
 - [Nodes remember, and backups are written once](nodes-remember.md)
 - [Going on when more than the budget are gone](gone-for-good.md)
+- [Suspending members that stay dark](suspension.md)
+- [A reserve for restarted nodes](reserve.md)
 - [Scoring one hospital alone, and holding back a bad night](one-row-alone.md)
 - [Two things kept outside the epoch protocol](replays-and-orders.md)
 - [Moving a hub](moving-hubs.md)

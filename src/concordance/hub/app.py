@@ -127,7 +127,7 @@ class Hub:
             )
         catching_up = CatchingUp(peers, replication, epochs, currency, confirmations, audit)
         outages = Outages(epochs, links, peers)
-        suspending = Suspending(epochs, links, peers, outages, orders)
+        suspending = Suspending(epochs, links, outages, orders)
         shown = ShownCases(config.data_dir, secret, peers)
         giving = Giving(orders, tokens, currency)
 

@@ -209,6 +209,11 @@ class Epochs:
         return self._replication.is_replica
 
     @property
+    def place(self) -> int:
+        """How many linked replicas come first, for a change that only one need propose."""
+        return self._replication.place
+
+    @property
     def voting(self) -> bool:
         """Whether this replica takes part in saving epochs."""
         return self._replication.voting and not self._replication.disk_error

@@ -21,6 +21,7 @@ from concordance.hub.waiting import to_next_tick_s
 log = logging.getLogger(__name__)
 
 _EVERY_S = 0.25
+_DEFER_S = 0.5  # to each linked replica with a lower name
 _BUILD_AFTER_S, _BEGIN_AFTER_S, _END_AFTER_S = 3.0, 5.0, 3.0
 
 
@@ -65,6 +66,7 @@ class Reserving:
         return 0 < lacking <= len(sampling), lacking <= absences.count(PROVING)
 
     async def _propose(self, epoch: PreparedEpoch, draft: Epoch) -> None:
+        await asyncio.sleep(_DEFER_S * self._epochs.whole.place)
         if not self._epochs.is_replica or self._epochs.is_superseded(epoch.record):
             return
         try:

@@ -14,7 +14,6 @@ from concordance.epoch import suspension
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import questions_for_table
 from concordance.hub.consensus.archive import WholeEpoch
-from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs, Superseded, whole_successor_of
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.muting.outages import Outages
@@ -40,11 +39,10 @@ class Suspending:
         self,
         epochs: Epochs,
         links: NodeLinks,
-        peers: Peers,
         outages: Outages,
         orders: StandingOrders,
     ) -> None:
-        self._epochs, self._links, self._peers = epochs, links, peers
+        self._epochs, self._links = epochs, links
         self._outages, self._orders = outages, orders
         self._dark_since_s: dict[str, float] = {}
         self._back_since_s: dict[str, float] = {}
@@ -134,10 +132,9 @@ class Suspending:
         return self._last[1:]
 
     async def _propose(self, newest: WholeEpoch, draft: WholeEpoch) -> str | None:
-        peers, now_s = self._peers, time.monotonic()
+        now_s = time.monotonic()
         self._due_since_s = self._due_since_s or now_s
-        place = sum(peer < peers.own_name for peer in peers.linked())
-        if not self._epochs.is_replica or now_s < self._due_since_s + _DEFER_S * place:
+        if not self._epochs.is_replica or now_s < self._due_since_s + _DEFER_S * self._epochs.place:
             return None
         self._epochs.require_majority()
         before, after = set(newest.record.suspended), set(draft.record.suspended)
