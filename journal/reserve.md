@@ -38,7 +38,7 @@ These are in the simulator, with 1,000 cases, three hubs, and every process rest
 |---|---|
 | The whole sweep | At least 40 |
 | The reserve, with each hub in its own random order | 15.5 |
-| Each replica first asks its own third of the sample | SIM_PATCH |
+| Each replica first asks its own third of the sample | 13.6, on two seeds |
 
 The floor is 285 cases, or 11.4 s. The table is built from the third second on, so it adds nothing.
 
