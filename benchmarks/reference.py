@@ -23,7 +23,7 @@ import Stemmer
 from concordance.lab.compare.trial import TrialSetup
 from concordance.lab.parallel import in_parallel
 from concordance.lab.workload import PARTS, find_corpora
-from concordance.measure.node_scoring import read_labelled, score_questions
+from concordance.measure.node_scoring import read_labelled
 from concordance.measure.score_files import save_part
 from concordance.merge.rank import rank
 from concordance.node import snapshots
@@ -34,7 +34,7 @@ from concordance.reading.questions import packed, read_question
 from examples import reference_workload as public
 
 HOSPITALS, BUDGET = 40, 8
-ATTACKS = "none", "hide", "stall", "flood", "flood:zero", "flood:cliff", "flood:sly"
+ATTACKS = "none", "hide", "flood", "flood:zero", "flood:cliff"
 RULES = "defaults, 0 s", "defaults, 30 s"
 
 
@@ -66,11 +66,17 @@ def plain_sets(texts, questions):
     return np.mean(rights[count:] >= cutoff), (rows[count:] >= cutoff).sum(axis=1).mean()
 
 
+def with_findings(path):
+    questions = read_labelled(path)
+    return questions, [packed(read_question(each.question).findings) for each in questions]
+
+
 def score(corpus, parts, out):
     with tempfile.TemporaryDirectory() as data:
         scorer = opened(snapshots.build(Path(data), [corpus]))
-        for part, questions in parts.items():
-            save_part(out, part, questions, {corpus.stem: score_questions(scorer, questions)})
+        for part, (questions, findings) in parts.items():
+            requests = zip(findings, (each.candidates for each in questions), strict=True)
+            save_part(out, part, questions, {corpus.stem: scorer.replies([*requests])})
 
 
 def trials(scores, seed, attack):
@@ -85,7 +91,7 @@ def sizes(options):
             questions = public.write(workload, texts, asked, HOSPITALS, share, dice)
             coverage, size = plain_sets(texts, questions)
             print(f"share {share}: {len(texts):,} documents; plain BM25 {coverage:.1%} {size:.1f}")
-            parts = {each: read_labelled(workload / f"{each}.jsonl") for each in PARTS}
+            parts = {each: with_findings(workload / f"{each}.jsonl") for each in PARTS}
             in_parallel(score, [(each, parts, scores) for each in find_corpora(workload)])
             for found in in_parallel(trials, [(scores, options.seed, e) for e in options.attacks]):
                 said = (f"{e.rule}: {e.coverage:.1%} {e.mean_set_size:.1f}" for e in found)

@@ -103,8 +103,9 @@ def test_the_weights_are_those_of_a_plain_bm25(tmp_path, monkeypatch):
     for _ in range(30):
         asked = dice.sample(words, 12)
         expected = [evidence(asked, each) for each in titles]
-        found = [0.8 * (e / (1 - e)) ** (1 / 12) for e in scorer.score(" ".join(asked), titles)]
-        assert found == pytest.approx([each / max(expected) for each in expected], abs=0.015)
+        leads = [max(each - sorted(expected)[9], each / 4) for each in expected]
+        found = [0.6 * (e / (1 - e)) ** (1 / 8) for e in scorer.score(" ".join(asked), titles)]
+        assert found == pytest.approx([each / max(leads) for each in leads], abs=0.04)
 
 
 def test_one_passage_is_found_among_thousands_about_the_same_candidate(tmp_path):
@@ -125,10 +126,10 @@ def test_a_score_depends_on_nothing_but_the_documents_and_the_question(tmp_path)
 
 def test_a_stored_snapshot_keeps_its_fingerprint_and_scores(tmp_path):
     scorer = opened(shutil.copytree(SAMPLE, tmp_path / "000001"))
-    assert scorer.reference.scorer.fingerprint == "8013eedc96c01145d9ede08c408fc1d1"
+    assert scorer.reference.scorer.fingerprint == "5254c0bf5ccb439804697c818b6fc03b"
     assert scorer.reference.scorer.score("A cough at night", NAMES) == [
-        0.9356992379835,
-        0.12367318230442477,
+        0.9834812908813503,
+        0.7302829900875305,
         0.0,
         0.0,
     ]

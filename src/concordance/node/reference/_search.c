@@ -1,8 +1,9 @@
 /* Finds passages about each candidate, and matches the question with them. layout.py has the files.
  *
  * A general search engine walks the lists of the question's words, which grow with the index. This
- * walks only enough of each candidate's lists to find a few hundred passages, and then reads those
- * passages' rows. Every sum is of integers, and the few other operations come in a fixed order.
+ * reads the start of one or two lists for each candidate, and then the rows of the passages that it
+ * chose there. It never leaps from list to list, since each leap would wait for memory. Every sum is
+ * of integers, and the few other operations come in a fixed order.
  * It keeps the GIL, so threads may share the table. */
 
 #define PY_SSIZE_T_CLEAN
@@ -14,36 +15,38 @@
 enum {
     IN_HEADING = 128,
     FULL_COUNT = 127,
-    MOST_WORDS = 32,    /* of a candidate */
-    MOST_LISTS = 8,     /* its rarest words find its passages */
-    MOST_WHOLE = 192,   /* passages that have all of those */
-    FEW = 24,           /* passages that have only some, or one of the question's words too */
-    RARE_ASKED = 3,     /* the question's words that choose among too many passages */
-    MOST_LEAPS = 512,   /* in one meeting of lists */
-    AHEAD = 6,          /* rows that are fetched while one is read */
+    NEAR = 3,
+    MOST_WORDS = 32,  /* of a candidate */
+    MOST_READ = 8192, /* items of one list, and of the question's lists together */
+    MOST_WHOLE = 128, /* passages that seem to have all of a candidate's words */
+    MOST_ASKED = 32,  /* further ones, which also have a rare word of the question */
+    FEW = 12,         /* passages of each kind that have only some of its words */
+    AHEAD = 8,        /* rows that are fetched while one is read */
     BEST = 3,
 };
 static const double SHARES[BEST] = {1, 0.3, 0.15}; /* that the best passages count for */
 static const double MENTION = 0.5; /* how much a passage is about what is only in its body */
 
 typedef struct {
-    const uint32_t *words, *rows, *lists;
+    uint32_t passage, near;
+} Item;
+
+typedef struct {
+    const uint32_t *words, *rows;
+    const Item *lists;
     const uint16_t *rarities;
     const int64_t *row_starts, *list_starts;
-    uint32_t word_count;
+    uint32_t word_count, passage_count;
     uint32_t *table; /* by number: a word's rarity if it is asked, and 16 bits up if it is named */
+    uint8_t *marked; /* a bit for each passage that has a rare word of the question */
 } Index;
 
 typedef struct {
-    const uint32_t *at, *end;
-} List;
-
-typedef struct {
-    uint32_t count, numbers[MOST_WORDS]; /* those that the index has, the rarest first */
+    uint32_t count, numbers[MOST_WORDS]; /* the rarest first */
 } Words;
 
 typedef struct {
-    uint32_t count, passages[MOST_WHOLE + RARE_ASKED * FEW];
+    uint32_t count, whole, asked, passages[MOST_WHOLE + MOST_ASKED + 8 * FEW];
 } Found;
 
 /* The number of a text's word, or the count of words if the index lacks it. */
@@ -58,82 +61,83 @@ static uint32_t number_of(const Index *index, const char *terms, const uint8_t *
     return count && index->words[low] == word ? low : index->word_count;
 }
 
-/* Keeps the `most` rarest. */
-static void insert(const Index *index, Words *words, uint32_t number, uint32_t most)
+/* Keeps the rarest, if there are too many. */
+static void insert(const Index *index, Words *words, uint32_t number)
 {
     uint32_t at = words->count;
     for (; at && index->rarities[words->numbers[at - 1]] < index->rarities[number]; at--)
-        if (at < most)
+        if (at < MOST_WORDS)
             words->numbers[at] = words->numbers[at - 1];
-    if (at < most)
+    if (at < MOST_WORDS)
         words->numbers[at] = number;
-    words->count += words->count < most;
+    words->count += words->count < MOST_WORDS;
 }
 
-static List list_of(const Index *index, uint32_t number, int in_heading)
+static inline uint32_t bit_of(const Index *index, uint32_t number)
 {
-    const int64_t *start = index->list_starts + 2 * (size_t)number + in_heading;
-    return (List){index->lists + start[0], index->lists + start[1]};
+    return 1u << index->words[number] % 32;
 }
 
-/* Moves to the first passage from `least` on, and says whether there is one. */
-static inline int leap(List *list, uint32_t least)
+/* Marks the passages of the rarest words, or clears those marks. They are so few that chance alone
+ * does not fill a candidate's room for them. */
+static void mark(const Index *index, const Words *asked, int is_set)
 {
-    size_t left = list->end - list->at, step = 1, low = 0;
-    if (!left || *list->at >= least)
-        return left > 0;
-    for (; low + step < left && list->at[low + step] < least; step *= 4)
-        low += step;
-    for (size_t count = Py_MIN(step, left - low); count > 1; count -= count / 2)
-        low += list->at[low + count / 2] < least ? count / 2 : 0;
-    list->at += low + 1;
-    return list->at < list->end;
-}
-
-/* Adds the first passages that all the lists have, until `most` are found in all. */
-static void meet(List *lists, uint32_t count, Found *found, uint32_t most)
-{
-    uint32_t least = 0;
-    for (uint32_t leaps = 0; found->count < most && leaps < MOST_LEAPS;) {
-        if (!leap(lists, least))
+    int64_t left = Py_MIN(FEW + index->passage_count / (MOST_READ / MOST_ASKED), MOST_READ);
+    for (uint32_t at = 0; at < asked->count; at++) {
+        const int64_t *start = index->list_starts + 2 * (size_t)asked->numbers[at];
+        if ((left -= start[2] - start[0]) < 0)
             return;
-        uint32_t agreed = 1;
-        for (least = *lists->at; agreed < count; agreed++) {
-            if (!leap(lists + agreed, least))
-                return;
-            if (*lists[agreed].at > least)
-                break;
+        for (const Item *item = index->lists + start[0]; item < index->lists + start[2]; item++) {
+            uint8_t *byte = index->marked + item->passage / 8;
+            *byte = is_set ? *byte | 1 << item->passage % 8 : 0;
         }
-        if (agreed == count)
-            found->passages[found->count++] = least++;
-        else
-            least = *lists[agreed].at, leaps++;
     }
 }
 
-static uint32_t open_lists(const Index *index, const Words *words, uint32_t count, int in_heading,
-                           List *lists)
+/* Takes passages from a list: those with `all` the bits, a few with just `some`, and a few more. */
+static void take(const Index *index, size_t list, uint32_t all, uint32_t some, Found *found)
 {
-    for (uint32_t at = 0; at < count; at++)
-        lists[at] = list_of(index, words->numbers[at], in_heading);
-    return count;
+    const Item *item = index->lists + index->list_starts[list];
+    const Item *end = item + Py_MIN(index->list_starts[list + 1] - index->list_starts[list], MOST_READ);
+    uint32_t partial[2][FEW], counts[2] = {0};
+    for (uint32_t least = 0; item < end && found->whole < MOST_WHOLE; item++) {
+        if ((item->near & least) != least)
+            continue;
+        int kind = (item->near & some) != some;
+        if ((item->near & all) == all)
+            found->passages[found->count++] = item->passage, found->whole++;
+        else if (counts[kind] < FEW) {
+            partial[kind][counts[kind]++] = item->passage;
+            least = counts[0] == FEW ? all : counts[1] == FEW ? some & all : 0;
+        }
+    }
+    for (; item < end; item++)
+        if (index->marked[item->passage / 8] >> item->passage % 8 & ((item->near & all) == all)) {
+            if (found->asked == MOST_ASKED)
+                break;
+            found->passages[found->count++] = item->passage, found->asked++;
+        }
+    for (int kind = 0; kind < 2 && found->whole < FEW; kind++)
+        for (uint32_t at = 0; at < counts[kind]; at++)
+            found->passages[found->count++] = partial[kind][at];
 }
 
-/* Headings come before bodies, and all of its words before the two rarest, or the rarest. */
-static void find(const Index *index, const Words *named, const Words *asked, Found *found)
+/* From the lists of its rarest word, and of the next if that gives few. `spelt` is its words in
+ * their order. A heading must have them all, and a body those that are near in the candidate. */
+static void find(const Index *index, const Words *named, const uint32_t *spelt, Found *found)
 {
-    List lists[MOST_LISTS + 1];
-    uint32_t all = Py_MIN(named->count, MOST_LISTS);
-    found->count = 0;
-    for (uint32_t count = all; count; count = Py_MIN(count - 1, 2))
-        for (int in_heading = 1; in_heading >= 0; in_heading--) {
-            uint32_t most = count == all ? MOST_WHOLE : found->count < FEW ? found->count + FEW : 0;
-            meet(lists, open_lists(index, named, count, in_heading, lists), found, most);
+    found->count = found->whole = found->asked = 0;
+    for (uint32_t turn = 0; turn < Py_MIN(named->count, 2) && found->whole < FEW; turn++) {
+        uint32_t number = named->numbers[turn], place = 0, all = 0, near = 0;
+        uint32_t other = bit_of(index, named->numbers[named->count > 1 && !turn]);
+        while (spelt[place] != number)
+            place++;
+        for (uint32_t at = 0; at < named->count; at++) {
+            all |= bit_of(index, spelt[at]);
+            near |= at + NEAR >= place && at <= place + NEAR ? bit_of(index, spelt[at]) : 0;
         }
-    for (uint32_t at = 0; found->count >= MOST_WHOLE && at < asked->count; at++) {
-        uint32_t count = open_lists(index, named, all, 0, lists + 1);
-        lists[0] = list_of(index, asked->numbers[at], 0);
-        meet(lists, count + 1, found, found->count + FEW);
+        take(index, 2 * (size_t)number + 1, all, other, found);
+        take(index, 2 * (size_t)number, near, other, found);
     }
 }
 
@@ -193,13 +197,14 @@ static int text_in(PyObject *pair, const char **terms, const uint8_t **marks, Py
 }
 
 /* Puts the candidate's evidence and its best passage at `place` in the two lists. */
-static int judge(const Index *index, const Words *asked, PyObject *candidate, PyObject *evidence,
-                 PyObject *passages, Py_ssize_t place)
+static int judge(const Index *index, PyObject *candidate, PyObject *evidence, PyObject *passages,
+                 Py_ssize_t place)
 {
     const char *terms;
     const uint8_t *marks;
     Py_ssize_t count;
     Words named = {0};
+    uint32_t spelt[MOST_WORDS];
     Found found;
     uint64_t rarity = 0;
     long passage;
@@ -212,10 +217,11 @@ static int judge(const Index *index, const Words *asked, PyObject *candidate, Py
         rarity += index->rarities[number];
         if (number < index->word_count) {
             index->table[number] |= (uint32_t)index->rarities[number] << 16;
-            insert(index, &named, number, MOST_WORDS);
+            spelt[named.count] = number;
+            insert(index, &named, number);
         }
     }
-    find(index, &named, asked, &found);
+    find(index, &named, spelt, &found);
     double weight = weigh(index, &found, rarity, &passage);
     for (uint32_t at = 0; at < named.count; at++)
         index->table[named.numbers[at]] &= 0xFFFF;
@@ -238,12 +244,14 @@ static PyObject *search_in(const Index *index, PyObject *question, PyObject *can
         uint32_t number = number_of(index, terms, marks, at);
         if (number < index->word_count && !index->table[number]) {
             index->table[number] = index->rarities[number];
-            insert(index, &asked, number, RARE_ASKED);
+            insert(index, &asked, number);
         }
     }
+    mark(index, &asked, 1);
     while (done < listed &&
-           judge(index, &asked, PyList_GET_ITEM(candidates, done), evidence, passages, done))
+           judge(index, PyList_GET_ITEM(candidates, done), evidence, passages, done))
         done++;
+    mark(index, &asked, 0);
     for (Py_ssize_t at = 0; at < count; at++)
         index->table[number_of(index, terms, marks, at)] = 0;
     if (done < listed)
@@ -260,9 +268,10 @@ static PyObject *search(PyObject *module, PyObject *arguments)
                           in + 5, in + 6, &question, &PyList_Type, &candidates))
         return NULL;
     Index index = {in[0].buf, in[2].buf, in[4].buf, in[1].buf, in[3].buf, in[5].buf,
-                   in[0].len / 4, in[6].buf};
-    if (in[6].len != in[0].len + 4)
-        PyErr_SetString(PyExc_ValueError, "the table needs four bytes for each word, and four more");
+                   in[0].len / 4, in[3].len / 8 - 1, in[6].buf,
+                   (uint8_t *)in[6].buf + in[0].len + 4};
+    if (in[6].len != in[0].len + 4 + index.passage_count / 8 + 1)
+        PyErr_SetString(PyExc_ValueError, "the table has the wrong size");
     else
         result = search_in(&index, question, candidates);
     for (int at = 0; at < 7; at++)

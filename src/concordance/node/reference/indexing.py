@@ -24,7 +24,11 @@ from concordance.reading.rules.marks import contexts
 
 _K1, _B = 1.2, 0.75  # BM25's usual constants
 _BATCH = 8192  # passages
-_COUNTED = Column("", np.dtype([("word", "<u4"), ("count", "<u2"), ("in_heading", "?")]))
+_COUNTED = Column(
+    "", np.dtype([("word", "<u4"), ("near", "<u4"), ("count", "<u2"), ("in_heading", "?")])
+)
+
+_Numbers = NDArray[np.uint32]
 
 
 class ReferenceWriter:
@@ -67,20 +71,18 @@ class ReferenceWriter:
         self._texts.flush()
         # Passages under one heading lie together, and the shortest headings are found first.
         order = np.argsort(self._keys, kind="stable")
-        starts = np.append(0, np.array(self._widths)[order].cumsum())
         ends = np.array(self._text_ends)
         self._write(layout.TEXTS, mapped(self._texts, layout.TEXTS))
         self._write(layout.SPANS, np.column_stack([ends[order], ends[order + 1]]))
         self._write(layout.WORDS, self._words)
-        self._write(layout.ROW_STARTS, starts)
+        self._write(layout.ROW_STARTS, np.append(0, np.array(self._widths)[order].cumsum()))
         sizes = np.zeros(2 * len(self._words), np.int64)
-        with (self._snapshot / layout.ROWS.name).open("w+b") as file:
-            for rows in self._rows(order):
+        with (self._snapshot / layout.ROWS.name).open("wb") as file:
+            for rows, *_ in self._rows(order):
                 file.write(rows.tobytes())
                 sizes += np.bincount(_lists_of(rows), minlength=len(sizes))
-            file.flush()
-            self._write_lists(mapped(file, layout.ROWS), starts, sizes)
-        counts = np.append(sizes[::2], 0)
+        self._write_lists(order, sizes)
+        counts = np.append(sizes[::2] + sizes[1::2], 0)
         rarities = log(1 + (len(order) - counts + 0.5) / (counts + 0.5))
         self._write(layout.RARITIES, np.ceil(rarities * layout.RARITY_SCALE).clip(1, 0xFFFF))
         digest = digest_of([self._snapshot / each.name for each in layout.COLUMNS], 0)
@@ -97,13 +99,14 @@ class ReferenceWriter:
         terms, marks, ends = self._reader.read(part for each in batch for part in each)
         words = np.where(contexts(marks) == Context.NEGATED, terms ^ np.uint32(NEGATION), terms)
         parts = np.arange(len(ends)).repeat(sizes := np.diff(ends, prepend=0))
-        found, firsts, counts = np.unique(
-            parts >> 1 << 32 | words, return_index=True, return_counts=True
-        )
-        order = np.argsort(parts[firsts], kind="stable")
+        found, firsts, places, counts = np.unique(parts >> 1 << 32 | words, True, True, True)
         counted = np.empty(len(found), _COUNTED.dtype)
-        counted["word"], counted["count"] = words[firsts[order]], counts[order].clip(max=0xFFFF)
-        counted["in_heading"] = parts[firsts[order]] % 2 == 0
+        counted["word"], counted["count"] = words[firsts], counts.clip(max=0xFFFF)
+        counted["in_heading"] = parts[firsts] % 2 == 0
+        near = np.zeros(len(found), np.uint32)
+        np.bitwise_or.at(near, places, _neighbours(words, parts) * (parts == parts[firsts][places]))
+        counted["near"] = near
+        counted = counted[np.argsort(parts[firsts], kind="stable")]
         self._counted.write(counted.tobytes())
         self._widths.extend(np.bincount(found >> 32, minlength=len(batch)).tolist())
         self._lengths.extend((sizes[::2] + sizes[1::2]).tolist())
@@ -115,7 +118,8 @@ class ReferenceWriter:
                 f"the reference documents have over {layout.MOST_WORDS:,} different words"
             )
 
-    def _rows(self, order: Integers) -> Iterator[NDArray[np.uint32]]:
+    def _rows(self, order: Integers) -> Iterator[tuple[_Numbers, Integers, _Numbers]]:
+        """A batch of entries at a time, with each one's passage and neighbours."""
         counted = mapped(self._counted, _COUNTED)
         widths, lengths = np.array(self._widths), np.array(self._lengths)
         starts, usual = widths.cumsum() - widths, max(int(lengths.sum()), 1) / len(lengths)
@@ -125,19 +129,17 @@ class ReferenceWriter:
             damping = (_K1 * (1 - _B + _B * lengths[some] / usual)).repeat(widths[some])
             weights = np.ceil(layout.FULL_COUNT * (own["count"] / (own["count"] + damping)))
             rows = self._words.searchsorted(own["word"]) << 8 | weights.astype(np.int64)
-            yield (rows | own["in_heading"] * layout.IN_HEADING).astype(layout.ROWS.dtype)
+            rows |= own["in_heading"] * layout.IN_HEADING
+            passages = np.arange(first, first + len(some)).repeat(widths[some])
+            yield rows.astype(layout.ROWS.dtype), passages, own["near"]
 
-    def _write_lists(self, rows: NDArray[np.uint32], starts: Integers, sizes: Integers) -> None:
+    def _write_lists(self, order: Integers, sizes: Integers) -> None:
         self._write(layout.LIST_STARTS, ends := np.append(0, sizes.cumsum()))
         lists = np.empty(ends[-1], layout.LISTS.dtype)
-        for first in range(0, len(starts) - 1, _BATCH):
-            bounds = starts[first : first + _BATCH + 1]
-            own = rows[bounds[0] : bounds[-1]]
-            passages = np.arange(first, first + len(bounds) - 1).repeat(np.diff(bounds))
-            passages = np.append(passages, passages[own & layout.IN_HEADING > 0])
-            pairs = np.sort(_lists_of(own) << 32 | passages)
-            numbers, counts = np.unique(pairs >> 32, return_counts=True)
-            lists[ranges(ends[numbers], counts)] = pairs & 0xFFFFFFFF
+        for rows, passages, near in self._rows(order):
+            by_list = np.argsort(keys := _lists_of(rows), kind="stable")
+            numbers, counts = np.unique(keys, return_counts=True)
+            lists[ranges(ends[numbers], counts)] = (near.astype(np.int64) << 32 | passages)[by_list]
             ends[numbers] += counts
         self._write(layout.LISTS, lists)
 
@@ -145,7 +147,17 @@ class ReferenceWriter:
         values.astype(column.dtype, copy=False).tofile(self._snapshot / column.name)
 
 
-def _lists_of(rows: NDArray[np.uint32]) -> Integers:
-    """The list that each entry is in, and then the second one of each that is in a heading."""
-    numbers = (rows >> 8).astype(np.int64)
-    return np.append(2 * numbers, 2 * numbers[rows & layout.IN_HEADING > 0] + 1)
+def _lists_of(rows: _Numbers) -> Integers:
+    return (rows // layout.IN_HEADING).astype(np.int64)
+
+
+def _neighbours(words: _Numbers, parts: Integers) -> _Numbers:
+    """For each word, the bits of those near it. Even parts are headings, which are all near."""
+    bits = np.uint32(1) << (words & np.uint32(31))
+    near, whole = bits.copy(), np.zeros(parts.max(initial=0) + 1, np.uint32)
+    for apart in range(1, layout.NEAR + 1):
+        is_same = parts[apart:] == parts[:-apart]
+        near[apart:] |= bits[:-apart] * is_same
+        near[:-apart] |= bits[apart:] * is_same
+    np.bitwise_or.at(whole, parts, bits)
+    return np.where(parts % 2, near, whole[parts])

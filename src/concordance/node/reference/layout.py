@@ -23,8 +23,9 @@ WORDS = Column("reference-words.bin", np.dtype("<u4"))  # rising
 RARITIES = Column("reference-rarities.bin", np.dtype("<u2"))
 ROWS = Column("reference-rows.bin", np.dtype("<u4"))
 ROW_STARTS = Column("reference-row-starts.bin", np.dtype("<i8"))  # and the end
-# Word n has list 2n, of all its passages, and list 2n + 1, of those that have it in their heading.
-LISTS = Column("reference-lists.bin", np.dtype("<u4"))
+# Word n has list 2n + 1, of the passages that have it in their heading, and list 2n of the others.
+# Each item's high half has a bit for each word that is `NEAR` it there: the word modulo 32.
+LISTS = Column("reference-lists.bin", np.dtype("<i8"))
 LIST_STARTS = Column("reference-list-starts.bin", np.dtype("<i8"))  # and the end
 TEXTS = Column("reference-texts.bin", np.dtype("u1"))  # UTF-8, in the documents' order
 SPANS = Column("reference-spans.bin", np.dtype("<i8"))  # where each passage's text starts and ends
@@ -32,6 +33,7 @@ SEARCHED = (WORDS, RARITIES, ROWS, ROW_STARTS, LISTS, LIST_STARTS)
 COLUMNS = (*SEARCHED, TEXTS, SPANS)
 
 IN_HEADING, FULL_COUNT, RARITY_SCALE = 128, 127, 2048
+NEAR = 3  # words to either side. All of a heading is near.
 MOST_WORDS = 1 << 24
 
 

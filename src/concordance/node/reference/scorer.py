@@ -4,6 +4,7 @@ import hashlib
 import mmap
 from collections.abc import Sequence
 from pathlib import Path
+from statistics import median_low
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,8 +20,8 @@ from concordance.reading.rules import Reader, rules_of
 
 # Part of the fingerprint. Change it with any change that could alter a score.
 _METHOD = "passages-1"
-# A candidate with this share of the best one's evidence gets half of the most weight.
-_HALF_AT = 0.8
+_HALF_AT = 0.6  # a candidate with this share of the best one's lead gets half of the most weight
+_LEAST_LEAD = 0.25  # of its evidence, so that one below the median keeps a little
 
 
 class Found(NamedTuple):
@@ -42,7 +43,8 @@ class ReferenceScorer:
         )
         self._index = [_mapped(snapshot, each, is_hot=True) for each in layout.SEARCHED]
         self._texts, self._spans = (_mapped(snapshot, e) for e in (layout.TEXTS, layout.SPANS))
-        self._table = bytearray(self._index[0].nbytes + 4)
+        # The search's working space: four bytes for each word and one more, and a bit a passage.
+        self._table = bytearray(self._index[0].nbytes + 4 + contents.passages // 8 + 1)
         self._read = Reader(term_of, edition=contents.reading).read_questions
         identity = f"{_METHOD} {rules_of(contents.reading)} {contents.digest}"
         self.fingerprint = hashlib.sha256(identity.encode()).hexdigest()[:32]
@@ -87,17 +89,18 @@ def open_reference(snapshot: Path | None) -> ReferenceScorer | None:
 
 
 def _weights(evidence: list[float]) -> list[float]:
-    """About the same for all that come near the best, and far less for the others.
+    """About the same for all whose lead over the median is near the best's, and else far less.
 
     A rival that this hospital happens to hold must not take the right answer's vote, as it would
     in a softmax. Each product is rounded alike on every machine, which a power would not be.
     """
-    if not (half := _HALF_AT * max(evidence, default=0)):
+    if not any(evidence):
         return evidence
-    odds = np.array(evidence) / half
-    odds *= odds * odds
-    odds *= odds
-    odds *= odds
+    found = np.array(evidence)
+    odds = np.maximum(found - median_low(evidence), _LEAST_LEAD * found)
+    odds /= _HALF_AT * odds.max()
+    for _ in range(3):
+        odds *= odds
     weights: list[float] = (odds / (1 + odds)).tolist()
     return weights
 
