@@ -24,6 +24,11 @@ def test_p1_the_demo_covers_where_averaging_fails_and_can_be_kept(tmp_path):
         coverage, size, averaging = map(float, cut_off.groups())
         assert coverage >= 95 > averaging and size < 25  # of 125 conditions
         assert re.search(r'"chest pain and fever" keeps \d+, with the same 95%', output)
+        for kind, most in ("Typed questions", 40), ("Cards", 40), ("Documents", 15):
+            row = re.search(rf"{kind} +([\d.]+)% +([\d.]+) +(\d+) of", output)
+            coverage, size, answered = map(float, row.groups())
+            assert coverage >= 95 and size < most and answered >= 350
+        assert re.search(r'Its card says "Diagnoses to consider: \d+', output)
         assert output.count("It uses a guide") == 3
         assert "Refused with too_many_missing" in output
         assert f"{cluster.urls['hub-0']}/#token={cluster.token}" in output

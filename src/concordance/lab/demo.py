@@ -21,6 +21,7 @@ from concordance.files.questions import read_questions
 from concordance.lab.chaos.cutting_off import NODE_PROGRAM, best_informed_cut_off
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.lab.demo_services import FurtherServices
 from concordance.lab.synth.general import general_world
 from concordance.lab.synth.questions import brief_questions
 from concordance.lab.synth.workload import write_workload
@@ -77,8 +78,10 @@ def _run_in(
     directory: Path, size: Size, keep: bool, say: Callable[[str], None], progress: Progress
 ) -> None:
     workload = directory / "workload"
-    say(f"Writing notes for {size.hospitals} hospitals, about {size.documents:,} each.")
+    say(f"Writing for {size.hospitals} hospitals: guidelines, and about {size.documents:,} notes.")
     write_workload(workload, size.hospitals, size.documents, heldout=size.heldout_questions)
+    world = general_world(size.hospitals, size.documents, 0)
+    further = FurtherServices(workload, world, size.heldout_questions, say)
     recipe = Recipe(workload, budget=size.budget, min_patients=DEFAULT_MIN_PATIENTS)
     with ExitStack() as stopping:
         cluster = stopping.enter_context(Cluster.create(directory / "cluster", recipe))
@@ -87,7 +90,7 @@ def _run_in(
         cluster.set_node_program(NODE_PROGRAM)
         cluster.up()
         with Client.from_profile(cluster.profile) as client:
-            _Steps(size, cluster, client, say, progress).tell(keep)
+            _Steps(size, cluster, client, say, progress).tell(further, keep)
         if keep:
             stopping.pop_all()
 
@@ -119,15 +122,18 @@ class _Steps:
         labelled = read_questions(self._cluster.workload / f"{part}.jsonl").questions
         return [replace(each, candidates=None) for each in labelled]
 
-    def tell(self, keep: bool) -> None:
+    def tell(self, further: FurtherServices, keep: bool) -> None:
         budget, nodes = self._size.budget, self._cluster.nodes
         epoch = self._calibrate()
+        further.calibrate(self._client, self._catalogue)
         self._ask_one()
+        further.show_card(self._client)
         rows = [self._measure("No attack", epoch)]
         self._say(f"\n{budget} nodes now lie: they calibrate high, then bury the right answer.")
         self._cluster.restart(*nodes[:budget], lie=_LIE)
         epoch = self._calibrate()
         rows.append(self._measure(f"{budget} liars", epoch))
+        further.measure(self._client, self._heldout)
         cut = slack_of(budget)
         self._say(
             f"\nEach question now also loses the honest nodes that know it best, {cut} in all."

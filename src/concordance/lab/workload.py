@@ -6,6 +6,7 @@ from concordance.errors import ConcordanceError
 
 PARTS = ("calibration", "heldout")  # each names a file of labelled questions
 CATALOGUE = "catalogue.jsonl"  # which a workload may lack
+SERVICES = "services"  # likewise: a folder with the `PARTS` of each further service
 
 
 def find_corpora(workload: Path) -> list[Path]:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.files.questions import read_questions
-from concordance.lab.workload import PARTS
+from concordance.lab.workload import PARTS, SERVICES
 from concordance.measure.score_files import load_scores
 from concordance.measure.support_table import UNKNOWN_ANSWER, SupportTable
 from concordance.node.job import Job
@@ -32,7 +32,8 @@ class KnownQuestions:
             for each in (each for part in scores.parts.values() for each in part):
                 text = as_text(each.asked.question)  # as a node is given it
                 self._recorded[scores.catalogue, text, each.asked.candidates] = each
-        paths = [workload / f"{part}.jsonl" for part in PARTS]
+        folders = [*sorted(workload.glob(f"{SERVICES}/*")), workload]
+        paths = [folder / f"{part}.jsonl" for folder in folders for part in PARTS]
         self._answers = {
             as_text(each.question): each.answer
             for path in paths
