@@ -116,6 +116,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Restrictions that have no majority](holds.md)
 - [A ledger that forgets its entries](compacting-the-ledger.md)
 - [Nodes remember, and backups are written once](nodes-remember.md)
+- [Views: two sound replicas are enough](views.md)
 - [Going on when more than the budget are gone](gone-for-good.md)
 - [Suspending members that stay dark](suspension.md)
 - [A reserve for restarted nodes](reserve.md)

@@ -1,6 +1,6 @@
 # With one replica down, a restart ends the majority
 
-**Found by** the author of the protocol. It is still open: `tests/known_issues/test_one_replica_down.py`.
+**Found by** the author of the protocol. [Views](../views.md) have since fixed it, and its tests are `tests/faults/test_one_replica_down.py`.
 
 **Two of three.** Let B and C save a write while A is slow. C stops, and B restarts on a disk from before the write. A and
 B now hold just what they would if there had been no write, and B had merely restarted. If they go on, a confirmed write is

@@ -16,6 +16,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
+from concordance.hub.consensus.viewing import Viewing, witnesses_for
 from concordance.hub.epochs.lifecycle import Epochs, successor_of
 from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens, hash_token
@@ -91,11 +92,14 @@ class Node:
             hub.order_pins.forget(self.name)
             hub.announce_to(self)
 
-    def take(self, hub, life, announcement, probe, news):
+    def take(self, hub, life, announcement, probe, news, notes):
         self.pin.take(hub.name, *announcement)
         self.memory.take_pin(announcement[0], announcement[2])
         if hub.key:
             self.memory.take_pages(news.newest, news.full_pages, news.dropped)
+            self.memory.take_notes(notes)
+        if self.pin.confirmed and self.world.has_views:
+            self.memory.note_confirmed()
         self.probes[hub] = life, probe
         self.show_orders(hub, self.memory.full_pages.get(news.wanted_page, b""))
         for other in self.world.every_hub:
@@ -107,10 +111,10 @@ class Node:
     def show_orders(self, hub, page=b""):
         """A liar echoes every probe, in the hub's own epoch, and hides every mark and page."""
         life, probe = self.probes.get(hub, (None, 0))
-        pin = self.pin.show_orders(probe)
-        pin.kept_pages = self.memory.names
-        if self.lies:
+        pin = self.memory.show(self.pin.show_orders(probe))
+        if self.lies:  # of notes, it shows this hub only those that it has from this hub
             pin = OrdersPin(b"", 2**62, hub.replication.settled.number, True)
+            pin.notes, pin.remembers = hub.order_pins.notes, self.world.has_views
         if life == hub.life and (page or self.orders_shown.get(hub) != (life, pin)):
             is_first = self.orders_shown.get(hub, (None,))[0] != life
             self.orders_shown[hub] = life, pin
@@ -130,7 +134,7 @@ class Node:
 class Channel:
     """One end of a connection between two hubs. It ends with either hub's life."""
 
-    version, close_reason = __version__, None
+    version, close_reason, runs_0_6 = __version__, None, False
 
     def __init__(self, hub, other):
         self.hub, self.other, self.peers = hub, other, hub.peers
@@ -213,6 +217,14 @@ class Hub:
         self.giving = Giving(self.orders, self.tokens, self.currency)
         for duty in (self.epochs.run, self.currency.run, self._announce_orders):
             self.spawn(self._run(duty))
+        if self.world.has_views:
+            stores, able = (self.replication, self.currency.keeper), set(self.world.members)
+            self.viewing = Viewing(
+                *(self.folder, self.peers, self.order_pins, stores),
+                lambda: witnesses_for(self.epochs.settled_record, able),
+                set,
+            )
+            self.spawn(self._run(self.viewing.run))
         self.greet()
 
     async def _run(self, duty):
@@ -281,8 +293,8 @@ class Hub:
     def announce_to(self, node):
         if self.up:
             may_vouch, mark, probe, news = self.order_pins.announcement_to(node.name)
-            activation, vouches = self.announcement
-            told = self.life, (activation, vouches and may_vouch, mark), probe, news
+            (activation, vouches), notes = self.announcement, self.order_pins.notes
+            told = self.life, (activation, vouches and may_vouch, mark), probe, news, notes
             self.world.post(self, node, lambda: node.take(self, *told))
 
     def take_pin(self, node, pin):
@@ -290,11 +302,14 @@ class Hub:
             self.announce_to(node)
 
     async def _announce_orders(self):
+        def news():
+            return self.order_pins.announcement, self.order_pins.notes
+
         while True:
-            told = self.order_pins.announcement
+            told = news()
             for node in self.world.nodes:
                 self.announce_to(node)
-            await self.orders.changes.until(lambda told=told: self.order_pins.announcement != told)
+            await self.orders.changes.until(lambda told=told: news() != told)
 
     def shown_by(self, node, activation):
         self.pins[node] = activation
@@ -440,6 +455,13 @@ class Hub:
     def confirmed(self, number):
         pins = self.order_pins._pins.items()
         return {name for name, pin in pins if pin.confirmed and pin.epoch == number}
+
+    def attest(self, entry, members):
+        pinned = {node.name for node, pin in self.pins.items() if entry_of(pin) == entry}
+        return fence.closed(members, pinned & self.confirmed(entry.number))
+
+    def standing_in(self, members):
+        return self.order_pins.standing_in(members)
 
     @property
     def shown(self):

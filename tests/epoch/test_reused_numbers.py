@@ -4,6 +4,8 @@ import asyncio
 import shutil
 from unittest import mock
 
+from msgspec.structs import replace
+
 from tests.epoch.world import story
 
 
@@ -41,8 +43,10 @@ async def test_a_wrong_clock_at_one_restore_uses_up_none_of_the_next_ones_number
         for hub in world.hubs:
             await hub.kill()
             shutil.rmtree(hub.folder)
-        for node in world.nodes:
-            node.restart()
+        await asyncio.sleep(1)
+        for node in world.nodes:  # they keep the incarnation, but show no epoch to go on from
+            node.memory.pinned = replace(node.memory.pinned, activation=None)
+            node.restart(wipe=False)
         with mock.patch("time.time", return_value=now_s):
             a.restore(backup)
             for hub in world.hubs:
@@ -50,3 +54,5 @@ async def test_a_wrong_clock_at_one_restore_uses_up_none_of_the_next_ones_number
             await asyncio.sleep(5)
             numbers += [(await a.calibrate(f"{each} {now_s}")).record.number for each in "ab"]
     assert numbers == sorted(set(numbers))
+    assert numbers[1] >> 32 < numbers[2] >> 32  # each restore's stay within its own incarnation
+    assert numbers[0] % (1 << 32) < (1 << 32) - 10**9

@@ -59,7 +59,10 @@ def holds(orders, entries):
 
 
 class World:
-    def __init__(self, folder, seed, hubs=3, nodes=4, budget=1, liars=0, answering=0, bridge_s=0):
+    def __init__(
+        self, folder, seed, hubs=3, nodes=4, budget=1, liars=0, answering=0, bridge_s=0, views=False
+    ):
+        self.has_views = views
         self.random = random.Random(seed)
         self.consortium, keys = make_consortium(hubs)
         self.hubs = [Hub(self, name, key, folder / name) for name, key in keys.items()]

@@ -57,12 +57,11 @@ def a_third_crash_at_once(rig):
 
 def one_replica_down_and_another_restarts(rig):
     down, restarted, told = roles(rig)
-    has_majority = len(HUBS) >= 5
     with rig.window("one replica is down, and another restarts"):
         rig.kill([down, restarted])
         rig.start([restarted])
         time.sleep(6)
-        rig.revoke_token(told, want=200 if has_majority else 503)
+        rig.revoke_token(told, want=200)
         time.sleep(3)
     rig.start([down])
 

@@ -70,7 +70,7 @@ PLANTS = {
     "one-replica-is-a-majority": Plant(
         "a_replica_that_is_cut_off_as_it_calibrates_saves_no_epoch",
         "was saved alone",
-        {"len(replicas) // 2 + 1\n        self._votes": "1\n        self._votes"},
+        {"self._majority = self.quorum.needed": "self._majority = 1"},
     ),
     "precautions-are-dropped": Plant(
         "the_checker_passes_the_answers_while_nodes_die",

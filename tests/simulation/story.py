@@ -25,6 +25,7 @@ from tests.simulation.plug_in import FACTORY
 from tests.simulation.shifts import FAILURES, FIRST_CASES, SHIFTS, Tokens
 from tests.simulation.storms import Storm
 
+WITNESSED_FROM = 1_000  # such seeds have a budget with which replicas vote in views
 _STORMS, _STORM_S = 3, 15.0
 _RATE_PER_S = 4
 _QUESTIONS = 96  # few, so that hubs and epochs can be compared on the same ones
@@ -62,6 +63,7 @@ class Story:
     def __init__(self, folder, seed):
         self._folder, self._seed = folder, seed
         self._dice = self.dice_for("story")
+        self._budget = 1 if seed >= WITNESSED_FROM else 2
         self.backups, self.counts = [], Counter()
         self.may_have_reverted = False  # in an epoch that no reply named
         self._ambush = None
@@ -121,6 +123,7 @@ class Story:
         world.latency_s = dice.choice([0.0003, 0.002, 0.02])
         shape = {"hubs": dice.choice([3, 3, 3, 3, 5]), "answering_hubs": dice.choice([0, 0, 1])}
         shape["bridge_s"] = dice.choice([0, 5, 5, 60])
+        shape["budget"] = self._budget
         self.say(f"{shape}, and {world.latency_s * 1000} ms between hosts")
         return Consortium(self._folder / "cluster", workload, **shape)
 
@@ -130,7 +133,8 @@ class Story:
         for name in cluster.processes:
             world.host(name).sync_s = dice.choice([0.0002, 0.002, 0.02])
         nodes = dice.sample(cluster.nodes, len(cluster.nodes))
-        self.liars, self.plug_ins = nodes[: dice.choice([0, 0, 1, 2])], nodes[-dice.randint(1, 2) :]
+        self.liars = nodes[: min(dice.choice([0, 0, 1, 2]), self._budget)]
+        self.plug_ins = nodes[-dice.randint(1, 2) :]
         self.changing, self.spare = nodes[3], nodes[4] if len(nodes) > 7 else None
         for name in self.plug_ins:
             cluster.configure(name, scorer=ScorerConfig(FACTORY, dice.choice([1, 4])))

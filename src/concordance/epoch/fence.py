@@ -26,6 +26,15 @@ def proves_current(confirmed: int, budget: int) -> bool:
     return confirmed >= 2 * budget + 1
 
 
+def stand_in_for_replicas(remembering: int, members: int, budget: int) -> bool:
+    """Whether so many nodes' disks prove an epoch current, when no majority can confirm them.
+
+    K - A share K - 2A with any other K - A. So they do while at most K - 3A - 1 have old disks, and
+    that is relied on only where it is at least the budget.
+    """
+    return remembering >= members - budget and members - 3 * budget - 1 >= budget > 0
+
+
 def membership(record: EpochRecord) -> Membership:
     """The record's members and budget, which are all that the fence needs of it."""
     return Membership(tuple(sorted(record.serving)), record.budget, record.number)

@@ -14,12 +14,16 @@ on the asker's own state are counted, the asker's disk holds whatever was voted 
 loses its disk therefore gets it back, because after any start it votes only once *all* the others
 have replied with the same state as its own. It isn't enough that each has replied once: a slow
 recovery could then hear from each holder of a record just when that one's disk was empty.
+
+Where nodes can witness who was left out, replicas vote in *views* instead: see views.py. A vote
+then counts only in its view, all the members must give theirs, and loading a view is a recovery.
 """
 
 from collections.abc import Sequence
 
 import msgspec
 
+from concordance.epoch.quorum import Awaited, Quorum
 from concordance.epoch.state import Entry, Promise, State, activated, entry_of, merge
 from concordance.wire.activation import Activation
 
@@ -38,6 +42,7 @@ class VoteRequest(msgspec.Struct, frozen=True, tag="ask"):
 
     run: str
     state: State
+    view: str = ""
 
 
 class VoteReply(msgspec.Struct, frozen=True, tag="reply"):
@@ -46,6 +51,7 @@ class VoteReply(msgspec.Struct, frozen=True, tag="reply"):
     run: str  # the asker's, so that a reply from before its restart counts for nothing
     state: State
     votes: Votes
+    view: str = ""  # the voter's
 
 
 class Replica:
@@ -56,14 +62,18 @@ class Replica:
         self.run = run
         self.state = state
         self.saved = entry_of(state.stored)  # the highest record known to be on a majority
-        self._others = frozenset(replicas) - {name}
+        self.quorum = Quorum.of_any_majority(replicas)
+        self._name = name
         self.unheard = self._others  # those that recovery still waits for
-        self._majority = len(replicas) // 2 + 1
-        self._votes = dict.fromkeys(replicas, Votes())
+        self._forget_votes()
+
+    @property
+    def _others(self) -> frozenset[str]:
+        return self.quorum.replicas - {self._name}
 
     @property
     def voting(self) -> bool:
-        """Whether every other replica has shown the same state since this one started."""
+        """Whether it has loaded a view, or every other has shown the same state since its start."""
         return not self.unheard
 
     @property
@@ -90,6 +100,33 @@ class Replica:
         """Whether a majority has stored the highest number that is known to be fenced."""
         backers = sum(votes.fenced == self.state.fenced for votes in self._votes.values())
         return backers >= self._majority
+
+    @property
+    def awaited(self) -> Awaited:
+        """The members that hold up a step which a majority has voted for."""
+        state, stored = self.state, entry_of(self.state.stored)
+        steps = Votes(
+            state.promise.number if self.reserving else 0,
+            state.written.number if self.saved < state.written else 0,
+            stored.number if stored != entry_of(state.settled) else 0,
+            state.fenced,
+        )
+        found = Awaited()
+        for step, number in msgspec.structs.asdict(steps).items():
+            backers = {name for name, each in self._votes.items() if getattr(each, step) == number}
+            late = self.quorum.awaited(backers | {self._name}) - {self._name} if number else ()
+            found.update((name, (step, number)) for name in late)
+        return found
+
+    def enter(self, quorum: Quorum) -> None:
+        """Goes by this quorum from now on."""
+        before, self.quorum = self.quorum, quorum
+        if quorum.view != before.view:
+            self._forget_votes()
+        if quorum.is_loaded:
+            self.unheard = frozenset()
+        elif self.unheard and quorum != before:
+            self.unheard = self._others
 
     def reserve(self) -> None:
         """Start on a new number. One that is still ours is kept, so that waiting burns none."""
@@ -127,12 +164,13 @@ class Replica:
 
     def ask(self) -> VoteRequest:
         """The request to send to every replica, once `state` is on disk."""
-        return VoteRequest(self.run, self.state)
+        return VoteRequest(self.run, self.state, self.quorum.view)
 
     def reply(self, ask: VoteRequest, has_record: bool) -> VoteReply:
         """Answer a request that was received. `has_record`: its written epoch is on our disk."""
-        if not self.voting:
-            return VoteReply(ask.run, self.state, Votes())
+        view = self.quorum.view
+        if not (self.voting and self.quorum.may_vote and ask.view == view):
+            return VoteReply(ask.run, self.state, Votes(), view)
         ours, theirs = self.state, ask.state
         still_highest = ours.written == theirs.written and (
             ours.promise.number == theirs.written.number
@@ -143,15 +181,24 @@ class Replica:
             stored=entry_of(theirs.stored).number,
             fenced=theirs.fenced,
         )
-        return VoteReply(ask.run, ours, votes)
+        return VoteReply(ask.run, ours, votes, view)
 
     def receive(self, sender: str, message: VoteRequest | VoteReply) -> None:
         """Merges the sender's state, and counts its votes if they answer this run."""
         self._merge(message.state)
+        is_in_view = message.view == self.quorum.view
+        if is_in_view:
+            self.uncopied -= {sender}
         if isinstance(message, VoteReply) and message.run == self.run:
-            if merge(message.state, self.state) == message.state:
+            if self.quorum.is_open and merge(message.state, self.state) == message.state:
                 self.unheard -= {sender}
-            self._count(sender, message.votes)
+            if is_in_view and sender in self._votes:
+                self._count(sender, message.votes)
+
+    def _forget_votes(self) -> None:
+        self.uncopied = self.quorum.members - {self._name}  # whose states it lacks, of this view
+        self._majority = self.quorum.needed
+        self._votes = dict.fromkeys(sorted(self.quorum.electorate), Votes())
 
     def _count(self, sender: str, new: Votes) -> None:
         old = self._votes[sender]

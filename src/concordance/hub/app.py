@@ -26,6 +26,7 @@ from concordance.hub.config import HubConfig
 from concordance.hub.consensus.lag_note import keep_note
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
+from concordance.hub.consensus.viewing import Viewing, witnesses_for
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.epochs.older_cases import disown_older_cases
 from concordance.hub.epochs.service_epochs import ServiceEpochs
@@ -120,6 +121,15 @@ class Hub:
         confirmations.sample.ahead_ms = lambda: links.ahead_ms(
             epochs.active.panel.names if epochs.active else ()
         )
+        viewing = Viewing(
+            config.data_dir,
+            peers,
+            pins,
+            (replication, currency.keeper, confirmations.keeper),
+            lambda: witnesses_for(epochs.settled_record, links.stored(0)),
+            lambda: orders.written_off,
+        )
+        currency.wait_for_view = viewing.has_wanted_setup
         audit = None
         if config.audit:
             audit = Audit(
@@ -233,6 +243,7 @@ class Hub:
             epochs.run,
             tables.run,
             currency.run,
+            viewing.run,
             confirmations.run,
             shown.run,
             partial(

@@ -280,8 +280,7 @@ class HubLinks:
         link = self._links[channel]
         link.announcements_shown = self._announcements
         if link.orders_probe:
-            pin = self._pin.show_orders(link.orders_probe)
-            pin.kept_pages, pin.is_stored = self._memory.names, self._memory.is_stored
+            pin = self._memory.show(self._pin.show_orders(link.orders_probe))
             if page or pin != link.orders_shown:
                 removals = page if link.orders_shown else self._memory.sealed
                 channel.send(replace(pin, removals=removals))
@@ -344,6 +343,9 @@ class HubLinks:
         if self._consortium.has_replica(name):
             pages = announcement.full_pages, announcement.dropped_pages
             self._memory.take_pages(announcement.removals, *pages)
+            self._memory.take_notes(announcement.notes)
+        if self._pin.confirmed:
+            self._memory.note_confirmed()
         self._memory.store(self._stored)
         if announcement.exclusion_marks and self._consortium.has_replica(name):
             self._versions.hear_marks(announcement.exclusion_marks)

@@ -7,7 +7,7 @@ and reaches the disk from a thread, so that no reply waits for a write.
 import asyncio
 import logging
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -16,7 +16,7 @@ import msgspec
 from concordance.durable import write_durably
 from concordance.node.threads import in_thread
 from concordance.wire.activation import Activation
-from concordance.wire.messages import MAX_REMOVAL_PAGES, name_of_page
+from concordance.wire.messages import MAX_REMOVAL_PAGES, OrdersPin, name_of_page
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +33,8 @@ class Pinned(msgspec.Struct, frozen=True):
     activation: Activation | None = None
     mark: bytes = b""
     clearances: tuple[str, ...] = ()  # that it has obeyed
+    notes: dict[str, bytes] = {}  # see epoch/views.py
+    was_confirmed: bool = False  # so that a disk that was lost since is not taken for a sound one
 
 
 class Memory:
@@ -74,6 +76,22 @@ class Memory:
         mark = max(mark, self.pinned.mark)
         self._pin(msgspec.structs.replace(self.pinned, activation=activation, mark=mark))
 
+    def take_notes(self, notes: Mapping[str, bytes]) -> None:
+        """Keeps the highest for each replica."""
+        own = self.pinned.notes
+        if higher := {name: note for name, note in notes.items() if note > own.get(name, b"")}:
+            self._pin(msgspec.structs.replace(self.pinned, notes=own | higher))
+
+    def note_confirmed(self) -> None:
+        """The pin now has all that hubs rely on it to remember."""
+        self._pin(msgspec.structs.replace(self.pinned, was_confirmed=True))
+
+    def show(self, pin: OrdersPin) -> OrdersPin:
+        """Adds what is kept here."""
+        pin.kept_pages, pin.is_stored = self.names, self.is_stored
+        pin.notes, pin.remembers = self.pinned.notes, self.pinned.was_confirmed
+        return pin
+
     def take_pages(
         self, sealed: bytes, full_pages: Iterable[bytes] = (), dropped: Iterable[bytes] = ()
     ) -> None:
@@ -95,7 +113,7 @@ class Memory:
         The activation stays. No secret is needed to check it, and callers may have seen its epoch.
         """
         obeyed = *self.pinned.clearances, *clearances
-        self._pin(msgspec.structs.replace(self.pinned, mark=b"", clearances=obeyed))
+        self._pin(Pinned(self.pinned.consortium, self.pinned.activation, clearances=obeyed))
         self._drop_pages()
 
     def store(self, then: Callable[[], None]) -> None:

@@ -33,6 +33,8 @@ CALIBRATION = 0
 Fingerprint = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 PageName = Annotated[bytes, Meta(min_length=8, max_length=8)]
+# By replica, the highest view that has left it out. Compared as bytes: see hub/ledger/pins.py.
+SealedNotes = Annotated[dict[str, Annotated[bytes, Meta(max_length=32)]], Meta(max_length=256)]
 
 
 def name_of_page(page: bytes) -> bytes:
@@ -88,6 +90,7 @@ class Announcement(Message, tag=1):
     dropped_pages: tuple[bytes, ...] = ()  # the names of those that `full_pages` replace
     clearances: tuple[str, ...] = ()  # all that there are: see authority_word.py
     name_tree: bytes = b""  # the one whose keys this process uses
+    notes: SealedNotes = {}
 
 
 class Question(Struct, array_like=True, gc=False):
@@ -474,6 +477,8 @@ class OrdersReport(Struct, frozen=True, array_like=True):
     mark: bytes  # on its disk
     sent: int = 0  # a place in the sender's log, before which the receiver now has everything
     stored: int = 0  # the receiver's last such place, up to which all is on the sender's disk
+    view: str = ""  # see epoch/quorum.py
+    may_vote: bool = True  # in that view
 
 
 class Orders(Message, tag=7):
@@ -496,6 +501,12 @@ class LedgerVotes(Message, tag=40):
     is_voting: bool
 
 
+class ViewReport(Message, tag=41):
+    """Replica to replica, first on a link and whenever it changes. See hub/consensus/viewing.py."""
+
+    payload: bytes
+
+
 class OrdersPin(Message, tag=12):
     """Node to hub, ahead of its next replies whenever any of this has changed."""
 
@@ -507,6 +518,8 @@ class OrdersPin(Message, tag=12):
     removals: Annotated[bytes, Meta(max_length=MAX_REMOVALS_BYTES)] = b""
     kept_pages: Annotated[tuple[PageName, ...], Meta(max_length=MAX_REMOVAL_PAGES)] = ()
     is_stored: bool = True  # all that it was given is on its disk
+    notes: SealedNotes = {}  # the highest that it was given
+    remembers: bool = False  # it was confirmed once, and has had its disk since
 
 
 class CataloguesWanted(Message, tag=8):
@@ -603,6 +616,7 @@ BetweenHubs = (
     | Orders
     | Confirmations
     | LedgerVotes
+    | ViewReport
     | AboutDisks
     | Unreached
     | Finished

@@ -14,7 +14,6 @@ import random
 import time
 from collections import deque
 
-from concordance.epoch.fence import proves_current
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.answering.answerer import UNPROVEN, Answerer
 from concordance.hub.answering.question import Question
@@ -79,7 +78,9 @@ class Readiness:
         if failures := self._failures():
             code = failures[-1].code
             raise HubRefusal(code, _CAUSES[code])
-        if not proves_current(sum(link.confirmed for link in links), panel.budget):
+        pins = self._links.pins
+        shown = pins.latest(link.channel.peer.name for link in links)
+        if not pins.would_prove(shown, panel.size, panel.budget):
             raise HubRefusal("epoch_not_ready", UNPROVEN)
 
     def note_failure(self) -> None:

@@ -6,7 +6,8 @@ nobody's `names`, so it counts towards no majority.
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.channel import BETWEEN_HUBS, OTHER_RELEASE, Channel
@@ -27,6 +28,7 @@ from concordance.wire.messages import (
     Orders,
     Shown,
     Unreached,
+    ViewReport,
 )
 
 log = logging.getLogger(__name__)
@@ -77,6 +79,11 @@ class Peers:
         self.on_replays: Callable[[AboutReplays], None] = lambda news: None
         self.marks: dict[str, list[int]] = {}  # of the nodes' exclusions, for each new link
         self.on_marks: Callable[[dict[str, list[int]]], None] = lambda marks: None
+        self.on_view: Callable[[str, bytes], None] = lambda name, payload: None
+        self.lack_of_view = ""  # why the linked replicas can form none, in plain words
+        self.expect_view = False  # they can, once they have heard enough nodes
+        self.waiting = 0  # this hub's requests that wait for votes
+        self._view = b""  # this replica's last report, for each new link
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
@@ -97,6 +104,15 @@ class Peers:
     def reach_majority(self) -> bool:
         """Whether the connected replicas make a majority, with this hub if it is one."""
         return self.is_replica + len(self.linked()) >= self.majority
+
+    @contextmanager
+    def waiting_for_votes(self) -> Iterator[None]:
+        """Meanwhile this replica may form a view of its own, if it can't reach the present one."""
+        self.waiting += 1
+        try:
+            yield
+        finally:
+            self.waiting -= 1
 
     def admit(self, answering: Iterable[str]) -> None:
         """Lets these answering-only hubs link. A removed one may still hand in its records."""
@@ -137,6 +153,13 @@ class Peers:
             if marks and is_between_replicas and not channel.runs_0_6:
                 channel.send(MarksHeard(marks))
 
+    def tell_view(self, payload: bytes, *only: Channel) -> None:
+        """Tells every linked replica, or only these, and each that links later."""
+        self._view = payload
+        for channel in only or self.channels.values():
+            if payload and channel.peer.name in self.names and not channel.runs_0_6:
+                channel.send(ViewReport(payload))
+
     def tell_stalled(self, is_stalled: bool) -> None:
         """Tells every linked hub whether this one's disk is stalled, or refuses writes."""
         for channel in self.channels.values():
@@ -155,6 +178,7 @@ class Peers:
         if name in self.channels:
             self.channels[name].close("connected again")
         self.channels[name] = channel
+        self.tell_view(self._view, channel)  # ahead of all by which a replica recovers
         for news in self.of_replays():  # ahead of any epoch that it bears on
             self.tell_of_replays(news, channel)
         self.tell_marks(self.marks, channel)  # and ahead of any vote
@@ -181,6 +205,8 @@ class Peers:
                     self._take_greeting(channel, message)
             elif isinstance(message, Journalling):
                 self.on_journalling(channel, message)
+            elif type(message) is ViewReport and name in self.names:
+                self.on_view(name, message.payload)
             elif type(message) is DiskStalled:
                 (self.stalled.add if message.is_so else self.stalled.discard)(name)
             elif isinstance(message, AboutReplays):
@@ -238,6 +264,8 @@ class NoMajority(HubRefusal):
         if stalled := sorted(peers.stalled.intersection(peers.linked())):
             cause = f"the disk of {', '.join(stalled)} is stalled, or takes no writes"
             cause += "".join(f", and {name} is out of reach" for name in peers.away())
+        elif peers.lack_of_view:
+            cause = peers.lack_of_view
         elif away := peers.away():
             cause = f"cannot reach {', '.join(away)}, and a restarted replica votes only after "
             cause += "hearing from all the others"

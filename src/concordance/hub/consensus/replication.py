@@ -24,7 +24,8 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from concordance.epoch.protocol import Replica, VoteReply, VoteRequest, Votes
-from concordance.epoch.record import FORMAT_VERSION
+from concordance.epoch.quorum import Awaited, Quorum
+from concordance.epoch.record import FORMAT_VERSION, Membership
 from concordance.epoch.roll_call import RollCall, Word
 from concordance.epoch.state import Entry, State, entry_of, merge, named_in
 from concordance.epoch.store import DiskError, Store
@@ -79,6 +80,8 @@ class Replication:
         self.voting = False  # recovered, and all that it recovered is on disk
         self.is_replica = peers.is_replica
         self.changes = Changes()  # notified at least every `_RESEND_S`
+        # Whether those members prove that epoch current. hub/epochs/lifecycle.py sets it.
+        self.is_attested: Callable[[Entry, Membership], bool] = lambda entry, members: False
         self._consortium_id = consortium.id
         self._signing_key = signing_key
         self._peers = peers
@@ -100,6 +103,7 @@ class Replication:
         self._disk_error: DiskError | None = None
         self._tables = Counter[str]()  # each hub's highest epoch with a table
         self._last_heard: dict[str, Gossip] = {}
+        self._merged: set[str] = set()  # the other replicas whose states it has, since its start
         self._unanswered: dict[str, VoteRequest] = {}
         self._held_back: dict[str, dict[type, Gossip]] = {peer: {} for peer in peers.names}
         self._ask_at_s = 0.0
@@ -109,6 +113,11 @@ class Replication:
         """Whether, if it knows of no epoch, it has heard enough to say that there is none."""
         without_table = sum(self._tables.get(peer) == 0 for peer in self._peers.names)
         return self.voting if self.is_replica else without_table >= self._peers.majority
+
+    @property
+    def has_heard_majority(self) -> bool:
+        """Whether it has merged the states of a majority's disks, voting or not."""
+        return len(self._merged) + self.is_replica >= self._peers.majority
 
     @property
     def state(self) -> State:
@@ -151,6 +160,8 @@ class Replication:
         if error := self.disk_error:
             return str(error)
         if self.is_replica and not self.voting:
+            if self._peers.lack_of_view:
+                return f"recovering: {self._peers.lack_of_view}"
             if unheard := self._replica.unheard:
                 return f"recovering: waiting to hear from {', '.join(sorted(unheard))}"
             if differing := self._mirror.differing():
@@ -177,6 +188,34 @@ class Replication:
             return False
         stored = entry_of(self._on_disk.settled)
         return all(entry_of(heard[peer].message.state.settled) <= stored for peer in linked)
+
+    @property
+    def has_copied(self) -> bool:
+        """Whether this disk has all that the other members held once they were in the view."""
+        members = self._replica.quorum.members.intersection(self._peers.names)
+        is_copying = self._replica.uncopied or any(map(self._mirror.task, members))
+        return not (is_copying or self._restored) and self.state == self._on_disk
+
+    @property
+    def could_join(self) -> bool:
+        """Whether a view would not have to wait long for this replica."""
+        is_copying = self.ahead() or any(map(self._mirror.task, self._peers.linked()))
+        return not (is_copying or self._restored or self._disk_error or self._blobs.disk_error)
+
+    @property
+    def is_recovered(self) -> bool:
+        """Whether it has voted in this run."""
+        return self._recovered
+
+    @property
+    def awaited(self) -> Awaited:
+        """The members that hold up a step which a majority has voted for."""
+        return self._replica.awaited
+
+    def enter(self, quorum: Quorum) -> None:
+        """Goes by this quorum from now on."""
+        self._replica.enter(quorum)
+        self._ask_soon()
 
     def knows_members(self) -> bool:
         """Whether no replica has a later epoch. One that was just restored shows its own late."""
@@ -229,7 +268,9 @@ class Replication:
         """
         if not self.is_replica:
             raise HubRefusal("not_saved", "an answering-only hub proposes no epochs")
-        replica = self._replica
+        replica, number = self._replica, self.state.promise.number
+        if replica.reserving and any(each.number == number for each in self.archive.entries()):
+            replica.pass_over(number)  # its record was never offered, but has a file
         replica.reserve()
         self.changes.notify()
         if not await self.wait(lambda: replica.reserved or not replica.reserving, MAJORITY_S):
@@ -254,12 +295,13 @@ class Replication:
 
     async def wait(self, condition: Callable[[], object], timeout_s: float) -> bool:
         """Wait for what needs a majority, but not for long if the disk or the links rule it out."""
-        deadline_s = asyncio.get_running_loop().time() + timeout_s
-        while not await self.changes.until(
-            lambda: condition() or self._disk_error, min(timeout_s, MAJORITY_S)
-        ):
-            if asyncio.get_running_loop().time() >= deadline_s or not self._peers.reach_majority:
-                break
+        deadline_s = (clock := asyncio.get_running_loop().time)() + timeout_s
+        with self._peers.waiting_for_votes():
+            while not await self.changes.until(
+                lambda: condition() or self._disk_error, min(timeout_s, MAJORITY_S)
+            ):
+                if clock() >= deadline_s or not self._peers.reach_majority:
+                    break
         return bool(condition())
 
     def report_table(self, number: int) -> None:
@@ -409,7 +451,11 @@ class Replication:
             return
 
         def can_tell() -> bool:
-            return not restored.entries.isdisjoint(self.archive.entries()) or self._is_level()
+            if not restored.entries.isdisjoint(self.archive.entries()) or self._is_level():
+                return True
+            is_level = self._peers.reach_majority and self.has_all_on_disk()
+            members = restored.members if is_level and self._peers.away() else None
+            return members is not None and self.is_attested(restored.settled, members)
 
         await self.changes.until(can_tell)
         if is_other := is_other_history(self.state, self.archive.entries(), restored.entries):
@@ -450,7 +496,9 @@ class Replication:
             self._disk_error, self._on_disk, self._ask_at_s = None, state, 0.0
 
     def _has_just_recovered(self) -> bool:
-        return not self._recovered and not self._restored and self._is_level()
+        if self._recovered or self._restored:
+            return False
+        return self._replica.quorum.is_loaded or (self._replica.quorum.is_open and self._is_level())
 
     def _is_level(self) -> bool:
         # Past epochs count too. Were they copied later, disks lost in turn could take them all.
@@ -469,6 +517,7 @@ class Replication:
     def _merge(self, sender: str, gossip: Gossip) -> None:
         self._replica.receive(sender, message := gossip.message)
         was_confirmed = self.roll_call.is_confirmed
+        self._merged.add(sender)
         self.roll_call.hear(sender, message.state, gossip.word, voting=gossip.voting)
         if self.roll_call.is_confirmed != was_confirmed:
             self._ask_soon()  # so that the reader of `rounds` looks again

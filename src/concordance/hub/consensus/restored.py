@@ -3,8 +3,10 @@
 If every disk was lost and the operator calibrated afresh, numbers began again at 1. The backup's
 epochs are then older, whatever their numbers, and merging them would undo that calibration at every
 hub. A replica that is empty, or missed it, can't tell. So it shows the backup's epochs to nobody
-until it has copied one of them from another replica, or all that the others hold. A node's word is
-not enough, since it may have been away since before the loss.
+until it has copied one of them from another replica, or all that the others hold. One node's word
+is not enough, since it may have been away since before the loss. In place of a replica that is out
+of reach, that of K - A will do, if they prove the backup's last epoch current and a majority of
+replicas hold no other.
 
 The backup's pruning names one of its epochs, so that order waits too. Without it the orders would
 seem to have lost something, and so the replica exchanges none meanwhile.
@@ -14,8 +16,10 @@ import shutil
 from collections.abc import Iterable
 
 from concordance.durable import sync_path
+from concordance.epoch import fence
+from concordance.epoch.codec import decode_record
 from concordance.epoch.state import Entry, State, entry_of, named_in
-from concordance.epoch.store import STATE_FILE, DiskError, Store, records_among
+from concordance.epoch.store import STATE_FILE, DiskError, Store, record_name, records_among
 from concordance.hub.ledger.standing import StandingOrders
 
 FOLDER = "restored"
@@ -57,6 +61,9 @@ class RestoredEpochs:
         self.names = place.names()
         self.entries = epochs_of(self.names, self.state)
         self.orders = StandingOrders(place.folder.parent).entries
+        self.settled = entry_of(self.state.settled)
+        stored = place.read(record_name(self.settled))
+        self.members = fence.membership(decode_record(stored)) if stored else None
 
     @classmethod
     def beside(cls, store: Store) -> "RestoredEpochs | None":

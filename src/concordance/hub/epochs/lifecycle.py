@@ -177,6 +177,7 @@ class Epochs:
         self._archive = replication.archive
         self.changes = replication.changes
         self._links = links
+        replication.is_attested = links.attest
         self._roll_call = replication.roll_call
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
         self._loaded: dict[Entry, WholeEpoch] = {}  # only those that may yet become active
@@ -704,9 +705,12 @@ class Epochs:
     def _may_serve(self, settled: EpochRecord) -> bool:
         if self._unfenced():
             return False
-        return self.is_confirmed or self._roll_call.may_serve(
-            fence.membership(settled), self._links.confirmed(settled.number)
-        )
+        if self.is_confirmed:
+            return True
+        members, confirmed = fence.membership(settled), self._links.confirmed(settled.number)
+        if self._replication.has_heard_majority:  # so it knows of any word that every hub gave
+            confirmed |= self._links.standing_in(members)
+        return self._roll_call.may_serve(members, confirmed)
 
     def _switch(self) -> None:
         """Serve the settled epoch if it is ready, drop older ones, and tell the nodes."""

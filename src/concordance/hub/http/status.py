@@ -161,7 +161,7 @@ def _no_majority(hub: Parts) -> str | None:
     return (
         "too few replicas vote, so only questions and orders that take trust away go on. For other "
         f"writes, start {', '.join(away)}, if need be from its kit on a new machine with an empty "
-        "disk: a replica that has restarted votes only once it has heard from all the others"
+        "disk"
     )
 
 

@@ -306,6 +306,8 @@ class ConfirmationStore:
         unheard = self.keeper.unheard
         if not self._exchange.is_recovered:
             unheard = self._exchange.unmatched()
+        if unheard and self._peers.lack_of_view:
+            return f"recovering: {self._peers.lack_of_view}"
         return f"recovering: waiting to hear from {', '.join(unheard)}" if unheard else None
 
     def ahead(self) -> list[str]:

@@ -45,7 +45,7 @@ vouches until it has them back: see hub/ledger/incarnation.py.
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 
@@ -92,6 +92,9 @@ class Currency:
         self._peers = peers
         self._epochs = epochs
         epochs.saving_orders = self._saving_orders
+        pins.is_replica_away = peers.away
+        # Until the members are the replicas' witnesses. hub/consensus/viewing.py does that.
+        self.wait_for_view: Callable[[float], Awaitable[None]] = lambda wait_s: asyncio.sleep(0)
         self.changes = Changes()
         self._read_ahead_for = 0  # an epoch, before which no order was acknowledged that it lacks
 
@@ -115,6 +118,8 @@ class Currency:
         if self._pins.is_behind:
             return "nodes have seen standing orders that this hub has yet to copy"
         if self._peers.is_replica and not self.voting:
+            if self._peers.lack_of_view:
+                return f"recovering: {self._peers.lack_of_view}"
             unheard = self.keeper.unheard or self.exchange.unmatched()
             return f"recovering: waiting to hear from {', '.join(unheard)}"
         return None
@@ -151,6 +156,7 @@ class Currency:
 
     async def after_calibration(self) -> list[str]:
         """Has the members of an acknowledged epoch pin the orders. Returns notes for the report."""
+        await self.wait_for_view(MAJORITY_S)
         try:
             remark = await self.save(len(self._orders.log), _MEMBERS_LACK_ORDERS)
         except HubRefusal as refusal:
@@ -269,10 +275,12 @@ class Currency:
 
     def _is_in_force(self, record: EpochRecord, probe: int) -> bool:
         """Whether the echoes show that no later epoch was fenced when the probe left."""
-        echoes = self._pins.echoes(probe, record.serving)
-        confirmed = sum(pin.confirmed and pin.epoch == record.number for pin in echoes)
+        echoes, members = self._pins.echoes(probe, record.serving), len(record.serving)
+        in_epoch = [pin for pin in echoes if pin.epoch == record.number]
+        confirmed = sum(pin.confirmed for pin in in_epoch)
         willing = sum(pin.epoch <= record.number for pin in echoes)
-        return fence.enough(willing, confirmed, len(record.serving), record.budget)
+        is_enough = fence.enough(willing, confirmed, members, record.budget)
+        return is_enough or self._pins.stand_in(in_epoch, members, record.budget)
 
     async def wait_for_disk(self, revision: int) -> None:
         """Waits until this hub's disk has reached that place in the log, or refuses."""

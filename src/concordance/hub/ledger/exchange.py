@@ -12,6 +12,9 @@ From the reports a replica learns three things, on which hub/ledger/currency.py 
     saved      A majority of voters have had exactly the same map on disk. Any two such maps share a
                voter, so one includes the other. That lets a single mark stand for all of them.
 
+In a view, the majority that saves is all of its members, by reports that name the view. Loading one
+takes the place of matching all the others: see epoch/views.py.
+
 A report counts only while its link lasts. A replica that restarts must hear from this one on a new
 link before it votes again, so a report from a disk that is now lost is never counted after that.
 
@@ -26,12 +29,13 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
+from concordance.epoch.quorum import Awaited, Quorum
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.ledger.chain import HEAD
 from concordance.hub.ledger.removed_cases import ENDING, LONE_STAMP, is_lone_ending
-from concordance.hub.ledger.standing import StandingOrders, key_of
+from concordance.hub.ledger.standing import Holdings, StandingOrders, key_of
 from concordance.wire.channel import Channel
 from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
 
@@ -63,6 +67,7 @@ class _ReplicaLink:
     head: Order | None = None  # the other's, until all else that it holds has come: see chain.py
     answered: int = 0  # the highest round that the other has answered as a voter
     had_all: int | None = None  # the revision at which this hub first held all that the other did
+    copied: tuple[str, Holdings] | None = None  # likewise, since the other entered that view
     stored: int = 0  # a place in the other's log, before which everything is on this disk
     # Later such places, each with the revision that this disk must reach first.
     unstored: deque[tuple[int, int]] = field(default_factory=deque)
@@ -86,12 +91,37 @@ class OrderExchange:
         self._peers = peers
         self._links: dict[str, _ReplicaLink] = {}
         self._round = 0
+        self.quorum = Quorum.of_any_majority([peers.own_name, *peers.names])
 
     @property
     def reaches_majority(self) -> bool:
         """Whether enough replicas are linked, and vote or soon will."""
         voters = len(self.voters()) + self.is_recovered
-        return not self._peers.away() or voters >= self._peers.majority
+        return not self._peers.away() or voters >= self._peers.majority or self._peers.expect_view
+
+    @property
+    def has_copied(self) -> bool:
+        """Whether this disk has all that the other members held once they were in the view."""
+        on_disk = self._orders.on_disk
+
+        def is_copied(link: _ReplicaLink | None) -> bool:
+            if not (link and link.copied and link.copied[0] == self.quorum.view):
+                return False
+            held = link.copied[1]
+            return on_disk.revision >= held.revision and on_disk.mark >= held.mark
+
+        others = self.quorum.members - {self._peers.own_name}
+        return all(map(is_copied, map(self._links.get, others)))
+
+    @property
+    def awaited(self) -> Awaited:
+        """The members that hold up the saving of this disk's map, or of its mark."""
+        ours = self._orders.on_disk
+        if self.saved_revision < ours.revision:
+            return self._late(self.saved_revision, lambda report: report.summary == ours.summary)
+        return (
+            self._late(ours.mark, lambda report: report.mark >= ours.mark) if ours.mark else set()
+        )
 
     @property
     def _only_copies(self) -> bool:
@@ -188,6 +218,8 @@ class OrderExchange:
         if is_replica and (is_same or report.complete):
             self._raise_mark(report.mark)
             link.had_all = len(orders.log) if link.had_all is None else link.had_all
+            if not link.copied or link.copied[0] != report.view:
+                link.copied = report.view, orders.holdings
             link.answered = max(link.answered, report.heard if report.voting else 0)
         if report.sent > (link.theirs.sent if link.theirs else 0):
             link.unstored.append((report.sent, len(orders.log)))
@@ -243,6 +275,8 @@ class OrderExchange:
             mark=b"" if self._only_copies else on_disk.mark,
             sent=link.sent if self.kind is Confirmations else 0,  # orders need no such echo
             stored=link.stored,
+            view=self.quorum.view,
+            may_vote=self.quorum.may_vote,
         )
         if page or report != link.ours:
             # An answering-only hub must be sent every order, and those are few.
@@ -282,7 +316,8 @@ class OrderExchange:
         if not self._peers.is_replica:
             return
         orders, on_disk = self._orders, self._orders.on_disk
-        if not self.is_recovered and self._is_matching():
+        is_level = self.quorum.is_loaded or (self.quorum.is_open and self._is_matching())
+        if not self.is_recovered and is_level:
             before, self.has_matched, self.is_recovered = (
                 self.has_matched,
                 True,
@@ -337,8 +372,20 @@ class OrderExchange:
         }
 
     def _has_majority(self, holds: Callable[[OrdersReport], bool], holds_here: bool) -> bool:
-        others = sum(report.voting and holds(report) for report in self._reports().values())
-        return others + (self.is_recovered and holds_here) >= self._peers.majority
+        votes_here = self.is_recovered and self.quorum.may_vote and holds_here
+        own = {self._peers.own_name} if votes_here else set()
+        return self.quorum.is_met(self._backers(holds) | own)
+
+    def _backers(self, holds: Callable[[OrdersReport], bool]) -> set[str]:
+        return {
+            name
+            for name, each in self._reports().items()
+            if each.voting and each.may_vote and each.view == self.quorum.view and holds(each)
+        }
+
+    def _late(self, write: object, holds: Callable[[OrdersReport], bool]) -> Awaited:
+        late = self.quorum.awaited(self._backers(holds) | {self._peers.own_name})
+        return {(name, write) for name in late}
 
 
 class ConfirmationExchange(OrderExchange):
@@ -351,11 +398,22 @@ class ConfirmationExchange(OrderExchange):
 
     kind = Confirmations
     _rounds_seen, _saving_until_s = 0, 0.0
+    _unstored: int | None = None  # the earliest place that is waited for
+
+    @property
+    def awaited(self) -> Awaited:
+        """The members that hold up `is_stored`."""
+        if (revision := self._unstored) is None or self.is_stored(revision):
+            return set()
+        return self._late(revision, lambda report: report.stored >= revision)
 
     def is_stored(self, revision: int) -> bool:
         """Whether a majority of voters, and this disk, have all of this log before that place."""
         is_here = self._orders.on_disk.revision >= revision
-        return is_here and self._has_majority(lambda report: report.stored >= revision, True)
+        is_so = is_here and self._has_majority(lambda report: report.stored >= revision, True)
+        if self._unstored is None or revision <= self._unstored:
+            self._unstored = None if is_so else revision
+        return is_so
 
     def lacking(self, revision: int) -> list[str]:
         """The other hubs whose disks aren't known to have all of this log before that place."""

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import msgspec
 
 from concordance.epoch.protocol import VoteReply, VoteRequest
+from concordance.epoch.quorum import Awaited, Quorum
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.ledger.chain import Values
 from concordance.hub.ledger.core import NO_REVISION, Command, Ledger
@@ -101,6 +102,34 @@ class Keeper:
             return []
         return sorted(self.ledger.replica.unheard)
 
+    @property
+    def has_copied(self) -> bool:
+        """Whether this disk has all that the other members held once they were in the view."""
+        is_stored = self._held.on_disk.revision >= self.ledger.must_store
+        return not self.ledger.replica.uncopied and is_stored and self._exchange.has_copied
+
+    @property
+    def could_join(self) -> bool:
+        """Whether a view would not have to wait long for this replica."""
+        return not (self._exchange.ahead() or self._exchange.disk_error)
+
+    @property
+    def is_recovered(self) -> bool:
+        """Whether it has got back all that the other replicas hold."""
+        return self._exchange.has_matched and not self.unheard
+
+    @property
+    def awaited(self) -> Awaited:
+        """The members that hold up a step which a majority has voted for."""
+        return self.ledger.replica.awaited | self._exchange.awaited
+
+    def enter(self, quorum: Quorum) -> None:
+        """Goes by this quorum from now on."""
+        self.ledger.replica.enter(quorum)
+        self._exchange.quorum = quorum
+        self._asked = None, []
+        self._held.changes.notify()
+
     async def run(self) -> None:
         """Votes and proposes, until cancelled."""
         if not self._peers.is_replica:
@@ -176,11 +205,12 @@ class Keeper:
     async def wait(self, condition: Callable[[], object], changes: Changes | None = None) -> bool:
         """Waits for what needs other hubs, but not for long if a majority is out of reach."""
         until, exchange = (changes or self._held.changes).until, self._exchange
-        return await until(condition, SHORT_WAIT_S) or (
-            exchange.reaches_majority
-            and not exchange.disk_error
-            and await until(condition, MAJORITY_S)
-        )
+        with self._peers.waiting_for_votes():
+            return await until(condition, SHORT_WAIT_S) or (
+                exchange.reaches_majority
+                and not exchange.disk_error
+                and await until(condition, MAJORITY_S)
+            )
 
     async def require(self, condition: Callable[[], object], outcome: str) -> None:
         """As `wait`, but it refuses in the end."""
@@ -236,10 +266,14 @@ class Keeper:
             reserve_at_s = self._reserve_if_due(now_s)
         if before != (ledger.replica.voting, ledger.saved):
             self._held.changes.notify()
-        if ledger.replica.voting and not ledger.has_work:
+        if not (self._is_joining or ledger.has_work):
             self._patience_s = _PATIENCE_S
             return None
         return min(reserve_at_s - now_s, _RESEND_S)
+
+    @property
+    def _is_joining(self) -> bool:
+        return not self.ledger.replica.voting or bool(self.ledger.replica.uncopied)
 
     def _reserve_if_due(self, now_s: float) -> float:
         """Returns when to look again."""
@@ -265,8 +299,8 @@ class Keeper:
     def _fill_outbox(self, now_s: float) -> bool:
         ledger, peers = self.ledger, self._peers
         asking = ledger.ask(), [peers.channels.get(name) for name in peers.names]
-        is_own = ledger.waiting or not ledger.replica.voting
-        if not ledger.has_work and ledger.replica.voting:
+        is_own = ledger.waiting or self._is_joining
+        if not (ledger.has_work or self._is_joining):
             self._ask_at_s = now_s + _RESEND_S
         elif not is_own and asking[0] != self._asked[0]:  # its proposer will most likely finish it
             self._asked, self._ask_at_s = asking, now_s + _RESEND_S

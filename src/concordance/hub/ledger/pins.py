@@ -1,8 +1,11 @@
 """The nodes as witnesses of the standing orders: what a hub tells them, and what they show."""
 
 import hmac
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 
+from concordance.epoch import fence
+from concordance.epoch.record import Membership
+from concordance.epoch.views import Notes
 from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import StandingOrders, incarnation_of
@@ -14,7 +17,7 @@ IN_DOUBT = (
     "If they all have a new one, run `concordance hub resume --clear-pins`"
 )
 HIGHEST_REAL_VERSION = 1 << 60  # no hub counts so far, and there is room to pass a forged one
-_SEAL_BYTES = 16
+_SEAL_BYTES, _NUMBER_BYTES = 16, 8
 _GREETING = 1  # a probe that carries no mark, and is below all that `start_probe` gives
 
 
@@ -35,10 +38,15 @@ class OrderPins:
         self.probe = _GREETING  # nodes echo it, which shows that their pin was sent after it rose
         self.may_vouch = False  # this replica has recovered its orders from all the others
         self.may_ask = False  # since it started, it has shown once that its orders were current
+        self.notes: dict[str, bytes] = {}  # sealed, for the nodes to keep: see epoch/views.py
+        self.notes_shown: dict[str, int] = {}  # the highest that nodes have shown
+        self.notes_heard: set[str] = set()  # the nodes that have shown theirs since the start
+        self.is_replica_away: Callable[[], object] = lambda: False
         self.removed_cases = RemovedCases(orders, secret)
         self.witnesses = Witnesses(self.removed_cases, pages)
         self._orders = orders
         self._key = hmac.digest(secret, b"orders mark", "sha256")
+        self._note_key = hmac.digest(secret, b"note of a view", "sha256")
         self._pins: dict[str, OrdersPin] = {}
         self._unsealed: dict[str, bytes] = {}  # by node, any mark that lacks this hub's seal
         self._unchecked: set[bytes] = set()  # shown, and above this hub's mark when last looked at
@@ -89,6 +97,8 @@ class OrderPins:
         """
         before, self._pins[name] = self._pins.get(name), pin
         is_owed = self.witnesses.take(name, pin)
+        if before is None or (before.notes, before.remembers) != (pin.notes, pin.remembers):
+            self._take_notes(name, pin)
         mark = pin.mark[:-_SEAL_BYTES]
         is_new = before is None or before.mark != pin.mark
         is_real = mark and incarnation_of(mark) < HIGHEST_REAL_VERSION
@@ -123,6 +133,65 @@ class OrderPins:
         """The pins that these nodes have sent since they saw the probe."""
         pins = (self._pins.get(name) for name in names if not self.is_in_doubt(name))
         return [pin for pin in pins if pin and pin.probe >= probe]
+
+    def would_prove(self, pins: Sequence[OrdersPin], members: int, budget: int) -> bool:
+        """Whether members with these pins include an honest one that has forgotten nothing."""
+        confirmed = sum(pin.confirmed for pin in pins)
+        return fence.proves_current(confirmed, budget) or self.stand_in(pins, members, budget)
+
+    def stand_in(self, pins: Sequence[OrdersPin], members: int, budget: int) -> bool:
+        """Whether their disks show that, in place of a replica that is out of reach."""
+        remembering = sum(pin.confirmed or pin.remembers for pin in pins)
+        are_enough = fence.stand_in_for_replicas(remembering, members, budget)
+        return are_enough and bool(self.is_replica_away())
+
+    @property
+    def linked(self) -> set[str]:
+        """The nodes that have shown a pin on their present links."""
+        return set(self._pins)
+
+    def latest(self, names: Iterable[str]) -> list[OrdersPin]:
+        """The pins of these nodes."""
+        return self.echoes(0, names)
+
+    def standing_in(self, members: Membership) -> set[str]:
+        """Those that have pinned just its epoch, if their disks may stand in for a replica."""
+        pins = {name: self._pins[name] for name in self._pins.keys() & members.names}
+        found = {
+            n: pin for n, pin in pins.items() if pin.remembers and pin.epoch == members.last_epoch
+        }
+        is_so = self.stand_in([*found.values()], len(members.names), members.budget)
+        return set(found) if is_so else set()
+
+    def give_notes(self, notes: Notes) -> None:
+        """Has the nodes store them."""
+        sealed = {name: self._seal_note(name, number) for name, number in notes.items()}
+        if sealed != self.notes:
+            self.notes = sealed
+            self._orders.changes.notify()
+
+    def keepers_of(self, notes: Notes) -> set[str]:
+        """The nodes that say that they have these notes on disk."""
+        sealed = {(name, self._seal_note(name, number)) for name, number in notes.items()}
+        return {n for n, pin in self._pins.items() if pin.is_stored and sealed <= pin.notes.items()}
+
+    def _take_notes(self, node: str, pin: OrdersPin) -> None:
+        """A node is not heard if it has lost its disk, or a false note may hide a real one."""
+        sealed = pin.notes
+        notes = {name: int.from_bytes(each[:_NUMBER_BYTES]) for name, each in sealed.items()}
+        if all(
+            number < HIGHEST_REAL_VERSION
+            and hmac.compare_digest(sealed[name], self._seal_note(name, number))
+            for name, number in notes.items()
+        ):
+            shown = self.notes_shown
+            shown |= {name: max(number, shown.get(name, 0)) for name, number in notes.items()}
+            if pin.remembers:
+                self.notes_heard.add(node)
+
+    def _seal_note(self, name: str, number: int) -> bytes:
+        start = number.to_bytes(_NUMBER_BYTES)
+        return start + hmac.digest(self._note_key, start + name.encode(), "sha256")[:_SEAL_BYTES]
 
     def _check(self) -> None:
         """Forgets each shown mark that this hub's own has reached."""

@@ -3,7 +3,7 @@
 As a rule the replies are the proof, since enough of them come from confirmed nodes. After many
 nodes have restarted, it may take the liars' replies to make up that number. They would then choose
 which questions are answered. So in that state the nodes echo a probe first, which shows the same
-while nobody has seen the question.
+while nobody has seen the question. That is also how the nodes' disks stand in for absent replicas.
 
 The same goes while an epoch is about to end. Nodes score a proven question even if they have since
 pinned the next, so liars can't have it asked again there.
@@ -14,8 +14,10 @@ import asyncio
 from concordance.epoch.fence import proves_current
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
+from concordance.wire.messages import OrdersPin
 
 _GATHER_S = 0.01  # questions share a probe, since each is a message to every node
+_BEST = OrdersPin(b"", 0, 0, confirmed=True)
 
 
 class FenceCheck:
@@ -42,19 +44,20 @@ class FenceCheck:
         self._next_probe = self._next_probe or asyncio.create_task(self._start_probe())
         probe, names = await asyncio.shield(self._next_probe), self._links.present(panel)
 
-        def count() -> tuple[int, int]:
-            """Those that have shown it, and those that have yet to echo."""
-            echoes = self._links.pins.echoes(probe, names)
-            shown = sum(pin.confirmed and pin.epoch == panel.epoch for pin in echoes)
-            return shown, len(names) - len(echoes)
+        pins, shape = self._links.pins, (panel.size, panel.budget)
 
-        def is_decided() -> bool:
-            shown, awaited = count()
-            is_hopeless = not proves_current(shown + awaited, panel.budget)
-            return is_hopeless or proves_current(shown, panel.budget)
+        def is_proven(*, hoping: bool) -> bool:
+            """With `hoping`, if all that have yet to echo should be confirmed in the epoch."""
+            echoes = pins.echoes(probe, names)
+            awaited = [_BEST] * (len(names) - len(echoes)) * hoping
+            return pins.would_prove(
+                [*(e for e in echoes if e.epoch == panel.epoch), *awaited], *shape
+            )
 
-        await self._links.changes.until(is_decided, panel.deadline_s)
-        return proves_current(count()[0], panel.budget)
+        await self._links.changes.until(
+            lambda: is_proven(hoping=False) or not is_proven(hoping=True), panel.deadline_s
+        )
+        return is_proven(hoping=False)
 
     async def _start_probe(self) -> int:
         await asyncio.sleep(_GATHER_S)

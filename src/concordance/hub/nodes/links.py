@@ -11,6 +11,9 @@ from dataclasses import dataclass, field
 from typing import Any
 from weakref import WeakKeyDictionary
 
+from concordance.epoch import fence
+from concordance.epoch.record import Membership
+from concordance.epoch.state import Entry, entry_of
 from concordance.hub.ledger.addresses import ordered_addresses
 from concordance.hub.ledger.pins import IN_DOUBT, OrderPins
 from concordance.hub.ledger.standing import StandingOrders
@@ -181,7 +184,7 @@ class NodeLinks:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
         told, could_ask = None, False
         while True:
-            before, told = told, (self.pins.announcement, self.quarantined)
+            before, told = told, (self.pins.announcement, self.pins.notes, self.quarantined)
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
@@ -219,6 +222,16 @@ class NodeLinks:
     def confirmed(self, number: int) -> set[str]:
         """The linked nodes that are confirmed, and have pinned just this epoch."""
         return {n for n, link in self.by_name.items() if link.confirmed and link.pinned == number}
+
+    def standing_in(self, members: Membership) -> set[str]:
+        """As `OrderPins.standing_in`."""
+        return self.pins.standing_in(members)
+
+    def attest(self, entry: Entry, members: Membership) -> bool:
+        """Whether all but the budget have pinned just this record, and can have forgotten none."""
+        sound = self.confirmed(entry.number) | self.standing_in(members)
+        pins = {name: entry_of(self.by_name[name].activation) for name in sound & {*self.by_name}}
+        return fence.closed(members, {name for name in pins if pins[name] == entry})
 
     async def wait_for_orders(self) -> None:
         """Refuse, after a short wait, if nodes have shown orders that this hub lacks."""
@@ -468,7 +481,7 @@ class NodeLinks:
             channel.allow(1, MAX_REMOVALS_BYTES, 0)
         orders = mark, probe, ordered_addresses(self._orders), *pages[:3]
         told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
-        told.dropped_pages = pages.dropped
+        told.dropped_pages, told.notes = pages.dropped, self.pins.notes
         told.clearances = tuple(filter(None, self._orders.of("clearance").values()))
         told.name_keys, told.name_tree = name_keys, self.name_keys.tree
         told.kept_fingerprint = self.kept_fingerprints.get(channel.peer.name, "")

@@ -1,0 +1,52 @@
+# Views: two sound replicas are enough
+
+## The problem
+
+A replica can't tell that its disk is old, so every start heard from all the others before it voted. After a power cut from which two
+of three returned, nothing was answered until the third did. With one replica down, a patch night did the same, since restarted nodes
+could no longer be confirmed. [The bug's entry](bugs/one-replica-down.md) shows why simply trusting the disk loses a write.
+
+## The design
+
+The proof is in [the guarantees](../docs/guarantees.md#while-a-replica-is-away), and the protocol in `epoch/views.py`. It has two
+independent halves. Views bring back writes. The nodes' stored pins bring back answers even where no view can form.
+
+| Option | Verdict |
+|---|---|
+| Nodes witness the head after a majority has saved it | Loses a write that is saved and not yet witnessed. |
+| Nodes witness every write that lacks a replica | Would also let a left-out replica go on with a restarted one. But each step of each write would wait for 25 disks, and a vote from a dead run could still be counted late. |
+| Five replicas, and a hand-over at a clean stop | Does nothing for a power cut. |
+| Views on 32 nodes, with a claimed number first | Writes stop when a region is lost, since 27 nodes are left. |
+| **Views, with notes on 3A + 1 nodes** | Chosen. A reader needs K − A, and so does every answer. A lost region needs no reader, since its survivors remember. |
+
+**Nodes keep one number for each replica, and no view.** That is the last view that left it out. A first sketch had them keep the highest
+view, which needs a round to claim its number and another to say that it formed, or a late offer overtakes a later one. A note only ever makes
+readers more careful, so it may arrive late or for a view that never formed. The members wait until each has seen it stored.
+
+**The epochs and both ledgers share one view.** Their protocols are unchanged but for a name on each vote and the count. So any majority of
+voters still holds every saved write, and reading, vouching and the fence needed no new argument.
+
+**A view shrinks late.** It does so when a write waits, or after 10 s. Had it shrunk at once, a power cut that reached the three hubs a second
+apart would leave two of its three pairs unable to save.
+
+**A lost disk is noticed.** A node stores that it was once confirmed. Without that, every node that is upgraded from 0.6.0 would have counted
+as a sound disk with no pin.
+
+**With too few nodes, the witnesses are nobody**, and that is the earlier protocol with no pause at a start. The budget and a third must both be
+spare, so that no consortium loses writes that survived a lost region before. That leaves out 7 nodes with a budget of 2, which most tests use.
+
+## What it costs
+
+Each write waits for the slowest member, for up to a second, after which that one is left out. If a replica and over 15 of 40 nodes fail together,
+writes stop, where they used to be saved with a remark. No protocol can have both: if two replicas may save with no witness, the third can't tell.
+
+## Wrong guesses
+
+- **Hearing from all the others seemed to remain a recovery in a view.** The explorer lost a write in 11 steps: the replica had voted, lost
+  its disk and recovered before the other member voted. In a view, only loading counts.
+- **The first random walks missed four of six broken variants.** They read and stored notes whether or not the rule under test asked for that.
+  A search with the proposals and restarts in a fixed order, and every other step free, finds those in seconds.
+- **Two replicas that could not reach each other took the view from each other for ever.** Each saw a map that lacked the other's vote.
+  A replica outside the view now acts only for a request of its own.
+- **One number got two records' files.** A change of view voided a reservation after the file was written, and the retry kept the number.
+  Only one was ever offered, but `explain` could have read the other. A failed order could do the same before, and a number with a file is now passed over.

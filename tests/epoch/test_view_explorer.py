@@ -1,0 +1,93 @@
+"""Views lose no saved write, and do with any one of their rules removed."""
+
+import pytest
+
+from concordance.epoch.views import Views
+from tests.epoch.observer import Violation
+from tests.epoch.view_explorer import SEARCHED, WALKED, Explorer
+
+
+class TrustsOneRestartedDisk(Views):
+    def _hold_all(self, view, setup):
+        notes, reports = dict(self.kept.notes), self._reports(view).items()
+        return any(each.kept.loaded >= notes.get(name, 0) for name, each in reports)
+
+
+class IgnoresWhoWasLeftOut(Views):
+    def _hold_all(self, view, setup):
+        return 2 * len(view.members.intersection(setup.replicas)) > len(setup.replicas)
+
+
+class NeverReads(Views):
+    def unread(self, view):
+        return []
+
+
+class NeverStores(Views):
+    def unstored(self, view, keepers):
+        return []
+
+
+class NamesReplicasAndNotRuns(Views):
+    @property
+    def quorum(self):
+        quorum = super().quorum
+        return quorum._replace(view=" ".join(sorted(quorum.members)))
+
+
+class VotesWhileItJoins(Views):
+    earlier = None
+
+    @property
+    def quorum(self):
+        quorum = super().quorum
+        return quorum if quorum.may_vote or not self.earlier else self.earlier
+
+    def _set(self, **fields):
+        if (quorum := super().quorum).may_vote:
+            self.earlier = quorum
+        super()._set(**fields)
+
+
+def on_a_majority(quorum, voters):
+    return 2 * len(voters) > len(quorum.replicas)
+
+
+RESTARTED, LEFT_OUT = "the only replica in both has restarted", "one is left out, and then another"
+# If a change to the protocol or the model lowers one, find out why.
+STATES = {LEFT_OUT: 22_400, RESTARTED: 31_376, "a power cut": 2_955}
+
+
+@pytest.mark.parametrize("name", STATES)
+def test_p3_no_reachable_state_has_lost_a_saved_write(name):
+    assert Explorer(SEARCHED[name]).search() > 0.9 * STATES[name]
+
+
+@pytest.mark.parametrize("name", WALKED)
+def test_p3_no_walk_loses_a_saved_write(name):
+    explorer = Explorer(scope := WALKED[name])
+    for seed in range(12):
+        explorer.walk(seed)
+    assert explorer.counts["saved"] > 12
+    assert bool(explorer.counts["changed"]) == bool(scope.wanted)
+
+
+def test_p3_is_lost_if_a_bare_majority_saves():
+    with pytest.raises(Violation):
+        Explorer(SEARCHED[LEFT_OUT], is_met=on_a_majority).search()
+
+
+@pytest.mark.parametrize(
+    ("variant", "name"),
+    [
+        (TrustsOneRestartedDisk, RESTARTED),
+        (IgnoresWhoWasLeftOut, RESTARTED),
+        (NeverReads, RESTARTED),
+        (NeverStores, RESTARTED),
+        (NamesReplicasAndNotRuns, "it goes on without the one that it left out"),
+        (VotesWhileItJoins, LEFT_OUT),
+    ],
+)
+def test_p3_is_lost_without_any_one_rule(variant, name):
+    with pytest.raises(Violation):
+        Explorer(SEARCHED[name], views=variant).search()
