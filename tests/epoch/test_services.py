@@ -49,13 +49,13 @@ def calibrated_again(records, nodes):
     ]
 
 
-def test_the_first_two_services_of_40_nodes_get_tables_and_keep_them():
+def test_the_first_service_of_40_nodes_gets_the_table_and_keeps_it():
     records = added(["zebra", "yak", "default", "ant"], 40)
-    assert [each.has_table for each in records] == [True, True, False, False]
+    assert [each.has_table for each in records] == [True, False, False, False]
     assert calibrated_again(records, 40) == records
 
 
 def test_a_consortium_that_grows_keeps_just_the_tables_that_fit():
     records = added(["zebra", "yak", "default", "ant"], 7)
     assert all(each.has_table for each in records)
-    assert [e.service for e in calibrated_again(records, 40) if e.has_table] == ["default", "ant"]
+    assert [e.service for e in calibrated_again(records, 40) if e.has_table] == ["default"]

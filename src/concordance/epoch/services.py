@@ -22,8 +22,8 @@ from concordance.epoch.record import EpochRecord
 from concordance.merge.limits import table_entries
 from concordance.wire.api import DEFAULT_SERVICE
 
-# Two tables of 40 nodes. A change of snapshots holds as many again, for the length of its bridge.
-_TABLE_ENTRIES = 2 * (table_entries(40, 8) or 0)
+# For all services' tables: one of 40 nodes. With two, a night took a hub to 1.7 GB.
+_TABLE_ENTRIES = table_entries(40, 8) or 0
 
 
 def in_order(names: Iterable[str]) -> list[str]:
