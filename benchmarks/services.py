@@ -4,7 +4,7 @@
 
 It starts one hub and a node for each hospital. Two services have catalogues and two have lists.
 `default` is asked at a steady rate, in open loop, while another is calibrated, reverted or flooded
-with the same token. A refusal counts as an endless wait. Memory is the hub's proportional set size,
+by the same token, which has no limit, and then by one with the default rate. A refusal counts as an endless wait. Memory is the hub's proportional set size,
 with its child processes, at its highest during each step.
 """
 
@@ -27,7 +27,8 @@ from concordance.lab.cluster.layout import Recipe
 from concordance.lab.workload import CATALOGUE
 from concordance.measure.load.run import run_load
 from concordance.measure.load.schedule import Traffic, schedule
-from concordance.wire.api import CalibrationRequest
+from concordance.provision.storage import write_settings
+from concordance.wire.api import CalibrationRequest, TokenRequest
 from concordance.wire.catalogue import Condition
 
 CASES = 1_000
@@ -103,16 +104,27 @@ def measure_waits(cluster, client, heldout, options):
     typed = [replace(each, candidates=None) for each in heldout]
     arrivals = schedule(Traffic(options.rate, options.seconds, True), len(typed))
     command = [sys.executable, "-m", "concordance"]
-    where = "--service", "other", "--profile", cluster.profile
+    token = client.issue_token(TokenRequest("flood")).token
+    write_settings(
+        limited := cluster.directory / "flood.toml", replace(client.profile, token=token)
+    )
     flood = "--rate", options.flood, "--duration", options.seconds + 2, "--no-lists", "--check", 0
+    flood = "bench", cluster.workload / "heldout.jsonl", *flood
     cap = "--cap", 0.5, "--force"  # so that there is something to revert
     for _ in range(options.rounds):
         for label, words in {
             "Calm": None,
             "Calibrating another": ("calibrate", *cap),
             "Reverting another": ("revert",),
-            "Flooding another": ("bench", cluster.workload / "heldout.jsonl", *flood),
+            "Flooding another": flood,
+            "At a token's rate": flood,
         }.items():
+            where = (
+                "--service",
+                "other",
+                "--profile",
+                limited if "rate" in label else cluster.profile,
+            )
             words = words and [*command, *map(str, (*words, *where))]
             other = words and subprocess.Popen(words, stdout=subprocess.DEVNULL)
             report = run_load(client.profile, typed, arrivals, sets_to_check=0)
@@ -120,7 +132,8 @@ def measure_waits(cluster, client, heldout, options):
             print(
                 f"{label:22} p50 {report.p50_ms:6.1f} ms, p99 {report.p99_ms:6.1f} ms, answered "
                 f"{report.answered} of {report.questions}, sets {report.mean_set_size:.3f}, "
-                f"missing {report.mean_missing:.3f}, sent {report.lag_p99_ms:.1f} ms late at p99",
+                f"missing {report.mean_missing:.3f}",
+                *report.refusals,
                 flush=True,
             )
             until_no_bridge(client)
