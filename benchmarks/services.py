@@ -4,8 +4,8 @@
 
 It starts one hub and a node for each hospital. Two services have catalogues and two have lists.
 `default` is asked at a steady rate, in open loop, while another is calibrated, reverted or flooded
-by the same token, which has no limit, and then by one with the default rate. A refusal counts as an endless wait. Memory is the hub's proportional set size,
-with its child processes, at its highest during each step.
+by the same token, which has no limit, and then by one with the default rate. A refusal counts as an
+endless wait. Memory is the hub's proportional set size with its child processes.
 """
 
 import argparse

@@ -18,8 +18,11 @@ from pathlib import Path
 from urllib.request import urlopen
 
 from concordance import Client
+from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
+from concordance.wire.api import CalibrationRequest, LabelledQuestion
 
+_COMPARED = 200
 CALLER = """
 import asyncio, json, sys, time
 from pathlib import Path
@@ -69,6 +72,12 @@ def roll(cluster: Cluster, nodes_first: bool) -> None:
             time.sleep(3)
 
 
+def sets_of(cluster: Cluster, cases: list[LabelledQuestion]) -> list[list[str]]:
+    with Client.from_profile(cluster.profile) as client:
+        answers = (client.ask(each.question, each.candidates) for each in cases)
+        return [[kept.text for kept in each.answers] for each in answers]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("workload", type=Path)
@@ -86,6 +95,8 @@ def main() -> None:
         with Cluster(place) as cluster, log.open("w") as output:
             cases, profile = options.workload / "calibration.jsonl", ["--profile", cluster.profile]
             subprocess.run([*old, "calibrate", cases, "--force", *profile], check=True)
+            labelled = read_questions(cases).questions
+            before = sets_of(cluster, compared := labelled[:_COMPARED])
             asked = cluster.profile, options.workload / "heldout.jsonl", stop
             with subprocess.Popen([options.old_python, "-P", "-c", CALLER, *asked], stdout=output):
                 try:
@@ -97,6 +108,9 @@ def main() -> None:
             answers = [each for each in calls if "id" in each]
             with Client.from_profile(cluster.profile) as client:
                 explained = [client.explain(each["id"]) for each in answers[::25]]
+                are_same = [sets_of(cluster, compared) == before]
+                client.calibrate(CalibrationRequest(labelled[::2], force=True), service="second")
+                are_same.append(sets_of(cluster, compared) == before)
             logs = (each.log.read_text() for each in cluster.processes.values())
             tracebacks = sum(each.count("Traceback") for each in logs)
     failures = Counter(each["error"] for each in calls if "error" in each)
@@ -106,7 +120,9 @@ def main() -> None:
     print(f"Longest wait: {max(each['wait_s'] for each in calls):.2f} s. Failed: {dict(failures)}")
     verdicts = Counter((each.is_recomputed, each.matches) for each in explained)
     print(f"Explained, by (recomputed, matches): {dict(verdicts)}. Tracebacks: {tracebacks}")
-    sys.exit(bool(failures or tracebacks) or not all(each.matches for each in explained))
+    print(f"The same {_COMPARED} sets after the upgrade, and beside a second service: {are_same}")
+    is_sound = all(are_same) and all(each.matches for each in explained)
+    sys.exit(bool(failures or tracebacks) or not is_sound)
 
 
 if __name__ == "__main__":
