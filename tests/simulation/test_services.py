@@ -110,6 +110,10 @@ def test_a_night_scores_a_changed_hospital_for_every_service_in_one_epoch(consor
     refused = consortium.command("revert", added, check=False).stderr
     assert "the service lists has changed since" in refused
 
+    index_again(consortium, "hospital-04")  # a forced night is not overtaken by its own followers
+    report = calibrate(consortium, None, if_changed=True, force=True)
+    assert "The service lists needs no more" in report.notes
+
 
 def test_a_bad_night_is_reverted_in_every_service(consortium):
     add_lists(consortium)
@@ -165,7 +169,8 @@ def test_a_consortium_needs_no_default_service(make_consortium):
     assert not consortium.cluster.status("hub-0").refusing
     with pytest.raises(NotCalibrated, match="name one of the others: lists"):
         consortium.ask()
-    assert calibrate(consortium, None, if_changed=True).outcome == "unchanged"
+    for_default = {"catalogue": consortium.history.catalogue}
+    assert calibrate(consortium, None, if_changed=True, **for_default).outcome == "unchanged"
     consortium.first_epoch()
     assert list(summaries(consortium)) == ["default", "lists"]
 

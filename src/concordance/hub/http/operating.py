@@ -69,24 +69,25 @@ class Operating:
         asked = await self._hub.epochs.tables.compute(settings_in, read)
         if asked.written_off:
             await self._giving.give_own(partial(self._writing_off, asked.written_off))
-        names, reports = [service_in(request)], []
+        named, seen = service_in(request), seen_by(request)
         is_nightly = asked.if_changed and asked.questions is None and not asked.trial
-        if is_nightly and "service" not in request.path_params:
-            names = self._hub.services.names
+        is_for_all = is_nightly and "service" not in request.path_params
+        names = self._hub.services.names if is_for_all else [named]
+        bare = api.CalibrationRequest(if_changed=True, rate_per_s=asked.rate_per_s)
+        reports: dict[str, api.CalibrationReport] = {}
         refusals: list[HubRefusal] = []
         for name in names:  # one that fails holds back no other
-            if name != names[0]:  # whatever else the request says is for the default service
-                asked = api.CalibrationRequest(if_changed=True, rate_per_s=asked.rate_per_s)
-                read = partial(replace, asked)
+            own = (asked, read) if name == named else (bare, partial(replace, bare))
             try:
                 with explained_by(f"in the service {name}, " if names[1:] else ""):
-                    reports.append(await self._calibrate_for(caller, name, asked, read, request))
+                    reports[name] = await self._calibrate_for(caller, name, *own, request, seen)
+                seen = seen and max(seen, reports[name].epoch or 0)  # its own change is no conflict
             except HubRefusal as refusal:
                 refusals.append(refusal)
         if refusals:
             raise refusals[0]
-        report = _of_all(dict(zip(names, reports, strict=True)))
-        if report.outcome == "acknowledged":
+        report = _of_all(reports)
+        if any(each.outcome == "acknowledged" for each in reports.values()):
             report.notes += await self._hub.currency.after_calibration()
             report.notes += await self._order_copied_addresses(caller)
         return as_json(report)
@@ -98,6 +99,7 @@ class Operating:
         asked: api.CalibrationRequest,
         read: ReadRequest,
         request: ReceivedRequest,
+        seen: int | None,
     ) -> api.CalibrationReport:
         """It stops before it saves if the caller leaves, or their token ends."""
         ended: list[HubRefusal] = []
@@ -111,7 +113,7 @@ class Operating:
 
         try:
             calibrator = self._hub.services[service].calibrator
-            return await calibrator.calibrate(asked, read, is_abandoned, seen_by(request))
+            return await calibrator.calibrate(asked, read, is_abandoned, seen)
         except HubRefusal as refusal:
             if ended and refusal.problem.code == "calibration_failed":
                 raise ended[0] from None
