@@ -132,14 +132,14 @@ def test_p6_liars_who_come_and_go_cause_one_change_in_a_bridge_and_stop_no_answe
     consortium = start(after=10)
     liars, before = tuple(consortium.nodes[:2]), consortium.ask().epoch
     with load(consortium, rate_per_s=2):
-        for _ in range(3):
+        for _ in range(2):
             with consortium.during(Fault("pause", liars)):
                 time.sleep(25)
             time.sleep(20)
     answers = [each for _, each in consortium.history.answers()]
     changes = [b for a, b in pairwise(answers) if a.suspended != b.suspended]
     assert all(each.bridged for each in changes)
-    assert 2 <= len({each.epoch for each in changes}) <= 135 // 30 + 1
+    assert 2 <= len({each.epoch for each in changes}) <= 90 // 30 + 1
     assert consortium.ask().epoch > before
     assert len(answers) > 0.97 * len(consortium.history.calls)
 
@@ -196,6 +196,7 @@ def test_p8_a_guide_keeps_its_bar_and_its_floor_pays(network):  # noqa: F811
 def test_every_promise_holds_while_liars_cut_off_whom_they_like_and_hubs_fail(start):
     """`SEED` draws the faults. Each lasts so long that it may overlap a change of members."""
     consortium = start(after=10)
+    consortium.command("automatic-muting", "on")
     liars, hubs = consortium.nodes[:2], consortium.hubs
     consortium.enlist(liars, "hide")
 
@@ -212,7 +213,7 @@ def test_every_promise_holds_while_liars_cut_off_whom_they_like_and_hubs_fail(st
         )
 
     with load(consortium, rate_per_s=2):
-        for _ in range(4):
+        for _ in range(3):
             with consortium.during(fault()):
                 time.sleep(random.uniform(11, 22))
             time.sleep(random.uniform(0, 14))

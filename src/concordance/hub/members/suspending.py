@@ -134,7 +134,9 @@ class Suspending:
     async def _propose(self, newest: WholeEpoch, draft: WholeEpoch) -> str | None:
         now_s = time.monotonic()
         self._due_since_s = self._due_since_s or now_s
-        if not self._epochs.is_replica or now_s < self._due_since_s + _DEFER_S * self._epochs.place:
+        is_current = self._links.pins.may_ask and not self._links.pins.is_behind  # as to orders
+        may_propose = is_current and self._epochs.is_replica
+        if not may_propose or now_s < self._due_since_s + _DEFER_S * self._epochs.place:
             return None
         self._epochs.require_majority()
         before, after = set(newest.record.suspended), set(draft.record.suspended)

@@ -105,7 +105,8 @@ class Policy:
         self._away_since_s = {n: self._away_since_s.get(n, now_s) for n in away if not is_refusing}
         if batch:
             self._window.add([self._basis.topics.read(each, record) for each in batch])
-            self._missed_s[list(self._holdups.add(batch, self._nodes(record.muted)))] = now_s
+            excused = self._nodes(record.muted).union(map(self._names.index, record.suspended))
+            self._missed_s[list(self._holdups.add(batch, excused))] = now_s
         fresh = (each for each in self._proposals(now_s, set(away)) if self._is_new(each, now_s))
         found = next(fresh, None)
         if self._tables_allowed.wait_s(now_s):
