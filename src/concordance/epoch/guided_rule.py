@@ -4,10 +4,10 @@ The guide *advises* each candidate whose chance reaches a *bar*, which is at mos
 r-th hardest answer. Every set holds the advice. So no reply bears on the coverage, and the rank
 pays for no ramp and no muting.
 
-But liars could teach the guide the answers of cases that they knew. So the rank is that for the
-number of *secret* cases. The others stay among those that set the bar, since they may be the
-hardest, and they can only lower it. Teaching cases set nothing. If liars seem to have taught it the
-hardest, its *margin* lowers the bar further.
+But liars could teach the guide the answers of cases that they knew. So the rank holds for the
+*secret* cases alone, whichever givers lie. The others stay among those that set the bar, since they
+may be the hardest, and they can only lower it. Teaching cases set nothing. If liars seem to have
+taught it the hardest, its *margin* lowers the bar further.
 
 Liars could also teach it to miss some chosen conditions, while the average holds. So every set also
 holds the *floor*: the set of the epoch's table, which is built for a lower coverage, and which no
@@ -20,6 +20,7 @@ set then has the advice, and whatever all the nodes but a budget of them are *su
 import math
 from collections import Counter
 from collections.abc import Collection, Sequence
+from functools import partial
 from statistics import fmean
 
 import numpy as np
@@ -30,6 +31,7 @@ from concordance.epoch.guide import CERTAIN, Findings, Guide, Scorer
 from concordance.epoch.model_guide import ModelScorer
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
 from concordance.epoch.word_guide import WordScorer
+from concordance.merge.gifts import rank_among
 from concordance.merge.limits import slack_of
 from concordance.merge.rank import fewest_questions, paid_rank
 from concordance.merge.votes import Levels, gather
@@ -57,9 +59,13 @@ def secret_among(
 ) -> int:
     """The fewest of the cases that no liar had been shown, and that no liar gave."""
     gifts = Counter(each.source for each in cases if each.id not in known)
-    share = max(_LEAST_GIVEN_SHARE, record.budget / len(record.members))
-    nameless = math.floor(max(1 - share, 0) * gifts.pop("", 0))
+    nameless = _not_from_liars(gifts.pop("", 0), record)
     return nameless + sum(sorted(gifts.values(), reverse=True)[record.budget :])
+
+
+def _not_from_liars(nameless: int, record: EpochRecord) -> int:
+    share = max(_LEAST_GIVEN_SHARE, record.budget / len(record.members))
+    return math.floor(max(1 - share, 0) * nameless)
 
 
 class GuidedRule:
@@ -86,18 +92,23 @@ class GuidedRule:
         with_extra = cases + [each.asked for each in extra if each.asked.id not in teachers]
         chances = {each.id: self._counted(each) for each in with_extra}
 
-        def bar(some: Sequence[CalibrationQuestion]) -> int:
-            rank = self._rank(record, secret_among(some, known, record))
-            hard = sorted(chances[each.id] for each in some)[rank - 1] if rank else 0
-            return hard * guide.caution // CERTAIN
+        def rank_and_bar(some: Sequence[CalibrationQuestion]) -> tuple[int, int]:
+            some = sorted(some, key=lambda each: chances[each.id])
+            if guide.model:
+                givers = ["" if each.id in known else each.source for each in some]
+                nameless = sum(not (each.id in known or each.source) for each in some)
+                terms = _not_from_liars(nameless, record), record.budget
+                rank = rank_among(givers, *terms, partial(self._rank, record))
+            else:  # as hubs of release 0.6.0 have it, since they may serve this epoch too
+                rank = self._rank(record, secret_among(some, known, record))
+            return rank, chances[some[rank - 1].id] * guide.caution // CERTAIN if rank else 0
 
         self.secret = secret_among(cases, known, record)
-        self.rank = self._rank(record, self.secret)
-        self._bar = bar(cases)
+        self.rank, self._bar = rank_and_bar(cases)
         self.strata = {}
         for name, places in strata.items():
             own = set(places)
-            if stratum_bar := bar([each for each in with_extra if each.answer in own]):
+            if stratum_bar := rank_and_bar([e for e in with_extra if e.answer in own])[1]:
                 self.strata[name] = np.array(places), stratum_bar
         unknown = [each for each in cases if each.id not in known] or cases  # others may be easier
         every = [each.asked for each in calibration.cutoff]
