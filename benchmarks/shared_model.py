@@ -3,7 +3,8 @@
     python benchmarks/shared_model.py KEPT [--labelled 10000] [--floors 0.8] [--poisons ...]
 
 KEPT is from benchmarks/harvest.py. The largest hospitals lie. They know every table, and the last
-fifth of the held-out questions. Up to 1,000 labelled cases teach, and the others set the bar.
+fifth of the held-out questions. As many labelled cases teach as at a hub, and the others set the
+bar. They name no giver, unless `--givers` deals them to the hospitals in proportion to their sizes.
 
 A set is the model's, joined with the floor's, which is the unshared rule's at a lower coverage.
 The first table has the unshared rule alone, for each way of calibrating. The second has a row for
@@ -17,11 +18,12 @@ each poison: a way and its numbers, as lab/liars/poisons.py describes them.
 The third has the coverage of the victims of aimed poisons, in three bands of prevalence. It is the
 worst case, in which no teaching case shows the lie. So the weights are the honest ones, no table is
 dropped, and no victim's case sets the bar. Many victims can then be tried at once. Each cell is
-without and with the floor.
+without and with the floor and the ceilings.
 """
 
 import argparse
 import time
+from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 from typing import NamedTuple
@@ -39,35 +41,31 @@ from concordance.lab.liars.lies import AIMED, BROAD, CALIBRATIONS
 from concordance.lab.liars.poisons import Poisoner
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.measure.support_table import SupportTable
+from concordance.merge.gifts import rank_among
 from concordance.merge.levels import UNNAMED
 from concordance.merge.limits import default_budget, slack_of
 from concordance.merge.rank import paid_rank
 from concordance.shared_model import building
 from concordance.shared_model.evidence import Names
 from concordance.shared_model.features import as_reading
-from concordance.shared_model.freezing import frozen
 from concordance.shared_model.model import Model
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.table import Table, decode_table
-from concordance.shared_model.teaching import START, handicaps_for
+from concordance.shared_model.teaching import START
 from concordance.wire.catalogue import Catalogue
 
 POISONS = "honest silent noise:2:1 blur:1:5 merge:1:1 widen:0.3:5 widen:1:1 widen:3:5 masked:0.5:5"
 POISONS += " masked:1.5:5 impostor:20"
 AIMS = "honest silent dilute smear disguise impostor:3 rival:2 stale"
 ENTRY = np.dtype([("place", "<u2"), ("level", "u1")])
-SIZED = 1000  # questions
-MOST_TEACHERS, SECRET_SHARE, RISK_PARTS = (
-    1000,
-    0.8,
-    4,
-)  # as a hub has them, for cases that name no giver
+SIZED = 2000  # questions
+MOST_TEACHERS, SECRET_SHARE, RISK_PARTS = 1000, 0.8, 4  # as a hub has them
 
 
 class Kept:
     """What the hospitals would send, and the cases."""
 
-    def __init__(self, folder: Path, labelled: int) -> None:
+    def __init__(self, folder: Path, labelled: int, *, has_givers: bool = False) -> None:
         self.catalogue = Catalogue(read_catalogue(folder / "catalogue.jsonl"))
         self.asked, answers = msgspec.msgpack.decode((folder / "cases").read_bytes())
         self.answers, self.cases = np.array(answers), list(zip(self.asked, answers, strict=True))
@@ -76,9 +74,12 @@ class Kept:
         self.budget = default_budget(len(sent))
         largest = np.argsort([-each.patients.sum() for each in self.tables])[: self.budget]
         self.liars = sorted(largest.tolist())
-        teachers = min(labelled // 3, MOST_TEACHERS)
+        self.labelled, self.teachers = labelled, min(labelled // 3, MOST_TEACHERS)
+        self.with_spare = max(min(int(0.6 * labelled), labelled - 1000, 2000), self.teachers)
+        sizes = np.array([each.everyone for each in self.tables])
+        givers = np.random.default_rng(0).choice(len(sizes), labelled, p=sizes / sizes.sum())
+        self.givers = np.array([str(each) if has_givers else "" for each in givers])
         leaked = len(answers) - (len(answers) - labelled) // 5
-        self.teaching, self.cutting = range(teachers), range(teachers, labelled)
         self.tested, self.sized = range(labelled, leaked), min(SIZED, leaked - labelled)
         counts = np.bincount(answers[:labelled], minlength=len(self.catalogue))
         rarest = np.argsort(counts[self.answers[self.tested]], kind="stable")
@@ -119,12 +120,14 @@ class Kept:
         model = Model(encoded)
         return np.array([model.log_chances(self.asked[each]) for each in rows])
 
-    def bar(self, encoded: bytes, without=()) -> int:
-        rows = [each for each in self.cutting if self.answers[each] not in without]
-        secret = int(SECRET_SHARE * len(rows))
-        rank = paid_rank(secret, first_epoch.ALPHA, nodes=1, budget=0, muted=0, parts=RISK_PARTS)
-        logs = self.logs(encoded, rows)
-        return np.sort(logs[np.arange(len(logs)), self.answers[rows]])[rank - 1]
+    def bar(self, encoded: bytes, teachers: int, without=()) -> int:
+        rows = [e for e in range(teachers, self.labelled) if self.answers[e] not in without]
+        logs = self.logs(encoded, rows)[np.arange(len(rows)), self.answers[rows]]
+        givers = self.givers[rows][logs.argsort()].tolist()
+        terms = {"alpha": first_epoch.ALPHA, "nodes": 1, "budget": 0, "muted": 0}
+        rank_for = partial(paid_rank, parts=RISK_PARTS, **terms)
+        nameless = int(SECRET_SHARE * givers.count(""))
+        return np.sort(logs)[rank_among(givers, nameless, self.budget, rank_for) - 1]
 
 
 class Sets(NamedTuple):
@@ -170,31 +173,40 @@ def unshared(coverage: float, way: str) -> Sets:
     )
 
 
-def advised(poison: str) -> tuple[str, np.ndarray]:
-    """How the build went, and the model's own sets."""
+def advised(poison: str) -> tuple[str, np.ndarray, np.ndarray]:
+    """How the build went, and the model's own sets without and with its ceilings."""
     sent = [each and each.encode() for each in kept.poisoned(poison, kept.victims[1][:5])]
     started_s = time.process_time()
-    built = building.build(sent, kept.catalogue, kept.cases[: len(kept.teaching)], kept.budget)
-    assert built and not built.malformed
+    for teachers in kept.teachers, kept.with_spare:
+        built = building.build(sent, kept.catalogue, kept.cases[:teachers], kept.budget)
+        assert built and not built.malformed
+        if not built.recalls:
+            break
     liars = len(set(built.dropped) & set(kept.liars))
     how = f"{liars} + {len(built.dropped) - liars} | {time.process_time() - started_s:.0f}"
-    bar = kept.bar(built.encoded) - built.margin
-    return f"{how} | {built.margin}", kept.logs(built.encoded, kept.tested) >= bar
+    bar = kept.bar(built.encoded, teachers) - built.margin
+    logs = kept.logs(built.encoded, kept.tested)
+    return (
+        f"{how} | {teachers} | {built.margin}",
+        logs >= bar,
+        logs >= np.minimum(bar, built.ceilings),
+    )
 
 
-def unnoticed(poison: str) -> np.ndarray:
-    """Whether the model keeps each tested answer, if teaching shows nothing."""
+def unnoticed(poison: str) -> tuple[np.ndarray, np.ndarray]:
+    """Whether each tested answer reaches the bar and the ceiling, if teaching shows nothing."""
     tables = list(filter(None, kept.poisoned(poison, victims := np.concatenate(kept.victims))))
     trial = trial_of(tables)
-    handicaps = power * (trial.evidence.biases[0] - honest.evidence.biases[0].min()).clip(0)
-    terms = trial.lesson.pool.vocabulary.fillers, trial.lesson.entries
-    encoded = frozen(b"", *terms, trial.evidence, honest.weights, handicaps)
-    logs = kept.logs(encoded, kept.tested)
-    return logs[np.arange(len(logs)), kept.answers[kept.tested]] >= kept.bar(encoded, {*victims})
+    trial.weights = honest.weights
+    logs = kept.logs(encoded := trial.frozen(b""), kept.tested)
+    logs = logs[np.arange(len(logs)), kept.answers[kept.tested]]
+    return logs >= kept.bar(encoded, kept.teachers, {*victims}), logs >= trial.ceilings()[
+        kept.answers[kept.tested]
+    ]
 
 
 def trial_of(tables: list[Table]) -> building.Trial:
-    cases = as_reading(kept.asked[: len(kept.teaching)]), kept.answers[kept.teaching]
+    cases = as_reading(kept.asked[: kept.teachers]), kept.answers[: kept.teachers]
     lesson = building.Lesson(Pool(tables, kept.budget), Names(kept.catalogue.conditions), *cases)
     return building.Trial(lesson, np.arange(len(tables)), START)
 
@@ -208,11 +220,12 @@ def report(pool, options: argparse.Namespace) -> None:
     for rule, sets in floors.items():
         print(*rule, *sets.cells(), sep=" | ")
 
-    built = "poison | dropped: liars + others | CPU s | margin"
+    built = "poison | dropped: liars + others | CPU s | teachers | margin"
     print(f"\n{built} | floor | stalled | bound | covered | rare")
-    for poison, (how, sets) in zip(options.poisons, jobs[1].get(), strict=True):
-        few, hits = sets[: kept.sized], sets[np.arange(len(sets)), answers]
-        print(poison, how, "none", *Sets(few, few, hits, hits).cells(), sep=" | ")
+    for poison, (how, *both) in zip(options.poisons, jobs[1].get(), strict=True):
+        for name, sets in zip(("none", "only ceilings"), both, strict=True):
+            few, hits = sets[: kept.sized], sets[np.arange(len(sets)), answers]
+            print(poison, how, name, *Sets(few, few, hits, hits).cells(), sep=" | ")
         for floor in options.floors:
             ways = [floors[floor, way] for way in options.ways]
             bound = max((few | each.bound for each in ways), key=np.sum)
@@ -223,8 +236,8 @@ def report(pool, options: argparse.Namespace) -> None:
     bands = [np.isin(answers, each) for each in kept.victims]
     print("\naim", *(f"{each.sum()} cases" for each in bands), sep=" | ")
     floor, alone = (floors[each, options.ways[0]] for each in (options.floors[0], 0.95))
-    for aim, hits in zip(options.aims, aimed, strict=True):
-        joined = hits | (floor.calm if aim == "honest" else floor.hidden)
+    for aim, (hits, over_ceiling) in zip(options.aims, aimed, strict=True):
+        joined = hits | over_ceiling | (floor.calm if aim == "honest" else floor.hidden)
         print(aim, *(f"{hits[e].mean():.0%}, {joined[e].mean():.0%}" for e in bands), sep=" | ")
     cells = (f"{alone.calm[e].mean():.0%} to {alone.hidden[e].mean():.0%}" for e in bands)
     print("unshared, as liars hide them", *cells, sep=" | ")
@@ -234,16 +247,14 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("kept", type=Path)
     parser.add_argument("--labelled", type=int, default=10_000, help="the rest are held out")
+    parser.add_argument("--givers", action="store_true", help="the cases name their hospitals")
     parser.add_argument("--floors", type=float, nargs="+", default=[0.8])
     parser.add_argument("--ways", nargs="+", choices=CALIBRATIONS, default=["honest", "zero"])
     parser.add_argument("--poisons", nargs="*", default=POISONS.split())
     parser.add_argument("--aims", nargs="*", default=AIMS.split())
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
-    kept = Kept(arguments.kept, arguments.labelled)
+    kept = Kept(arguments.kept, arguments.labelled, has_givers=arguments.givers)
     honest = trial_of(kept.tables)
-    prevalences = honest.evidence.biases[0]
-    power = handicaps_for(honest.logs, prevalences).max() / max(np.ptp(prevalences), 1e-9)
-    print(f"The handicap is prevalence to the power {power:.1f}.\n", flush=True)
     with get_context("fork").Pool(arguments.jobs) as workers:
         report(workers, arguments)

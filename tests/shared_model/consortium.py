@@ -25,11 +25,11 @@ def findings(text):
 
 
 @cache
-def cases(seed, count):
+def cases(seed, count, told=0.5):
     """Each as packed findings, and the place of its answer."""
     dice, made = np.random.default_rng([seed, 1]), []
     for answer in dice.choice(SIZE, count, p=_PREVALENCE / _PREVALENCE.sum()).tolist():
-        shown = [*_PROFILES[answer][dice.random(6) < 0.5], dice.integers(len(_FINDINGS))]
+        shown = [*_PROFILES[answer][dice.random(6) < told], dice.integers(len(_FINDINGS))]
         words = [_FINDINGS[each][dice.integers(len(_FINDINGS[each]))] for each in shown]
         made.append((findings(", ".join(words)), answer))
     return made

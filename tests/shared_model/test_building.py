@@ -20,7 +20,7 @@ from concordance.shared_model.table import (
     decode_table,
     in_proportion,
 )
-from concordance.shared_model.teaching import START, handicaps_for, log_chances
+from concordance.shared_model.teaching import START, log_chances
 from tests.shared_model.consortium import (
     BUDGET,
     CATALOGUE,
@@ -52,7 +52,7 @@ def test_a_frozen_model_gives_the_chances_that_were_fitted():
     pool, names = Pool(tables(), BUDGET), Names(CATALOGUE.conditions)
     lesson = Lesson(pool, names, as_reading(questions), np.array(answers))
     trial = Trial(lesson, np.arange(NODES), START)
-    model = Model(frozen(b"", (), lesson.entries, trial.evidence, trial.weights, np.zeros(SIZE)))
+    model = Model(frozen(b"", (), lesson.entries, trial.evidence, trial.weights))
     texts = "odd knee pain, knee lump, knee lump", "no flank rash, had ailment x03", "nothing", ""
     asked = [*questions, *map(findings, texts)]
     fitted = log_chances(
@@ -61,18 +61,6 @@ def test_a_frozen_model_gives_the_chances_that_were_fitted():
     got = np.array([model.log_chances(each) for each in asked]) / PER_BIT
     assert np.abs(np.exp2(got) - np.exp(fitted)).max() < 0.06
     assert np.allclose(np.exp2(got).sum(axis=1), 0.997, atol=0.004)
-
-
-def test_common_conditions_get_a_handicap_only_if_rare_answers_would_be_missed():
-    prevalences = np.log(np.array([0.4, 0.4, *[0.01] * 20], np.float32))
-    evidence = np.random.default_rng(0).normal(0, 1, (1000, 22))
-
-    def handicaps(biases):
-        chances = np.exp(biases + evidence)
-        return handicaps_for(np.log(chances / chances.sum(axis=1)[:, None]), prevalences)
-
-    assert not handicaps(0).any()
-    assert (handicaps(prevalences) > 0).tolist() == [True] * 2 + [False] * 20
 
 
 def row_of(text, vocabulary):
@@ -137,11 +125,41 @@ def test_a_table_that_is_out_of_all_proportion_is_cut_and_no_other_is():
     assert [each.encode() for each in rest] == [each.encode() for each in tables()]
 
 
-def test_a_model_knows_no_word_that_only_its_teaching_cases_have():
-    marks = [f"mark{'z' * (at % 7)}{chr(97 + at % 26)}" for at in range(SIZE)]
-    teaching = [(findings(f"knee pain, {marks[answer]}"), answer) for _, answer in TEACHING]
-    model = Model(built(tables(), teaching).encoded)
-    assert len({model.log_chances(findings(each)).tobytes() for each in ["", *marks]}) == 1
+MARKS = [f"mark{'z' * (at % 7)}{chr(97 + at % 26)}" for at in range(SIZE)]
+
+
+def knows_any(made, words):
+    model = Model(made.encoded)
+    return len({model.log_chances(findings(each)).tobytes() for each in ["", *words]}) > 1
+
+
+def test_a_model_knows_no_word_of_its_teaching_cases_unless_it_says_so():
+    teaching = [(findings(f"knee pain, {MARKS[answer]}"), answer) for _, answer in TEACHING]
+    sent = [each.encode() for each in tables()]
+    for may_recall in True, False:
+        made = build(sent, CATALOGUE, teaching, BUDGET, may_recall=may_recall)
+        assert made.recalls == knows_any(made, MARKS) == may_recall
+    assert not honest().recalls
+
+
+def test_a_model_knows_no_word_that_under_three_cases_of_a_condition_have():
+    """Two cases of each condition have "twice", and two of the first have "ownword" too."""
+    extras = ["twice, ownword"] * 2 + [""]
+    teaching = [
+        (findings(f"{MARKS[at]}, {extra if at == 0 else extra[:5]}"), at)
+        for at in range(SIZE)
+        for extra in [*extras, "", "", ""]
+    ]
+    made = built(tables(), teaching)
+    assert knows_any(made, MARKS) and not knows_any(made, ["twice", "ownword"])
+
+
+def test_cases_that_are_counted_fit_no_weight_to_their_own_words():
+    """Each word goes with three cases of one condition by chance, and tells nothing of a fourth."""
+    answers = np.arange(SIZE).repeat(9)
+    words = ["zq" + "".join(e) for e in product("bcdfgh", repeat=3)]
+    teaching = [(findings(words[at // 3]), answer) for at, answer in enumerate(answers.tolist())]
+    assert not built(tables(), teaching).recalls
 
 
 def test_tables_that_mix_up_the_conditions_are_dropped():

@@ -38,7 +38,6 @@ def small(**changes):
         packed_as(POSTING, (0, 4 * PER_BIT)),
         packed_as("<i4", 0, 0, PER_BIT),
         packed_as("<i4", WHOLE, WHOLE, WHOLE, 0),
-        packed_as("<u2", 0, 0, 0),
     )
     return msgspec.msgpack.encode(msgspec.structs.replace(frozen, **changes))
 
@@ -59,13 +58,8 @@ def test_chances_are_exactly_as_the_format_says(text, logs):
     assert (model.digest, model.size) == (hashlib.sha256(small()).digest(), 3)
 
 
-def test_a_handicap_lowers_only_its_own_condition():
-    model = Model(small(handicaps=packed_as("<u2", 0, 60_000, 100)))
-    assert model.log_chances(b"").tolist() == [-256, LEAST_LOG, -228]
-
-
 def test_a_chance_has_a_least_value():
-    model = Model(small(biases=packed_as("<i4", -(2**31), 2**31 - 1), handicaps=bytes(4)))
+    model = Model(small(biases=packed_as("<i4", -(2**31), 2**31 - 1)))
     assert model.log_chances(b"").tolist() == [LEAST_LOG + 1, 0]
 
 
@@ -83,7 +77,6 @@ def test_a_chance_has_a_least_value():
         {"postings": packed_as(POSTING, (3, 1))},
         {"biases": b""},
         {"gains": b""},
-        {"handicaps": b""},
         {"fillers": (2**40,)},
     ],
 )

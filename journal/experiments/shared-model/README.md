@@ -1,8 +1,7 @@
-Paths that [the shared model](../../shared-model.md) did not take. Each script says how to run it.
+Paths that [the shared model](../../shared-model.md) did not take. Each script says how to run it, at dcbdeccc.
 
 | File | What it is |
 |---|---|
 | `blend.py` | Nodes blend the model into their replies. It gave larger sets than the hubs' model alone. |
 | `doubt.patch` | For each cell, the nodes that fall furthest short of its rate are not believed. It is to read: the rest of that version is at 39035371. |
-| `cases_as_tables.py` | Teaching cases count as a trusted hospital. It halves Banking77's sets, but the model would then hold their words. |
 | `parts.py` | The model with one part taken out |

@@ -34,10 +34,14 @@ class Guide(msgspec.Struct, frozen=True):
     givers: tuple[str, ...] = ()  # the members whose tables it holds
     dropped: tuple[str, ...] = ()  # those whose tables were malformed, or made it worse
     margin: int = 0  # by which each bar is first lowered: see shared_model/building.py
+    ceilings: tuple[int, ...] = ()  # a log chance for each candidate: see shared_model/ceiling.py
+    recalled: tuple[str, ...] = ()  # the ids of the cases whose words it has counted
 
 
 class Scorer(Protocol):
     """A guide that is ready for an epoch's candidates."""
+
+    ceilings: Chances | None  # for each condition, a chance at which it is advised whatever the bar
 
     def chances(
         self, question: str, listed: Sequence[str] = (), findings: Findings = None

@@ -11,10 +11,11 @@ taught it the hardest, its *margin* lowers the bar further.
 
 Liars could also teach it to miss some chosen conditions, while the average holds. So every set also
 holds the *floor*: the set of the epoch's table, which is built for a lower coverage, and which no
-guide bears on. rule.py joins the two.
+guide bears on. rule.py joins the two. And no condition's bar is above its *ceiling*.
 
-If an operator has waived the floor, the table is the ordinary one, and only marks precautions. A
-set then has the advice, and whatever all the nodes but a budget of them are *sure* of or missing.
+If an operator has waived the floor, the ceilings go too. The table is then the ordinary one, and
+only marks precautions. A set has the advice, and whatever all the nodes but a budget of them are
+*sure* of or missing.
 """
 
 import math
@@ -34,6 +35,7 @@ from concordance.epoch.word_guide import WordScorer
 from concordance.merge.gifts import rank_among
 from concordance.merge.limits import slack_of
 from concordance.merge.rank import fewest_questions, paid_rank
+from concordance.merge.rule import Decision
 from concordance.merge.votes import Levels, gather
 from concordance.wire.api import Advice
 from concordance.wire.catalogue import Catalogue
@@ -84,7 +86,7 @@ class GuidedRule:
         catalogue = calibration.catalogue
         self._scorer = scorer or scorer_of(guide, catalogue)
         self._parts = RISK_PARTS * (_MODELS_WEIGHED if guide.model else 1)
-        self._margin = guide.margin
+        self._margin, self._ranks = guide.margin, bool(guide.model)
         teachers, known = set(guide.teachers), set(guide.known)
         cases = [each.asked for each in calibration.cutoff if each.asked.id not in teachers]
         strata = catalogue.strata if catalogue and not record.floor else {}
@@ -105,6 +107,8 @@ class GuidedRule:
 
         self.secret = secret_among(cases, known, record)
         self.rank, self._bar = rank_and_bar(cases)
+        ceilings = None if record.waives_floor else self._scorer.ceilings
+        self._bars = self._bar if ceilings is None else np.minimum(ceilings, self._bar)
         self.strata = {}
         for name, places in strata.items():
             own = set(places)
@@ -112,15 +116,19 @@ class GuidedRule:
                 self.strata[name] = np.array(places), stratum_bar
         unknown = [each for each in cases if each.id not in known] or cases  # others may be easier
         every = [each.asked for each in calibration.cutoff]
-        self.size = max(map(self._mean_size, filter(None, (unknown, every))))
+        self.size, bare = max(map(self._mean_sizes, filter(None, (unknown, every))))
+        self.for_ceilings = self.size - bare
 
     def _counted(self, case: CalibrationQuestion) -> int:
         chance = int(self._scorer.chances(case.question, case.candidates)[case.answer])
         return max(chance - self._margin, 0)
 
-    def _mean_size(self, cases: Sequence[CalibrationQuestion]) -> float:
+    def _mean_sizes(self, cases: Sequence[CalibrationQuestion]) -> tuple[float, float]:
+        """Of the advice, and of what it would be with no ceilings."""
         some = cases[:: len(cases) // _SAMPLE + 1]
-        return fmean(len(self.advice(each.question, each.candidates).kept) for each in some)
+        chances = (self._scorer.chances(each.question, each.candidates) for each in some)
+        sizes = [((e >= self._bars).sum(), (e >= self._bar).sum()) for e in chances]
+        return fmean(each for each, _ in sizes), fmean(each for _, each in sizes)
 
     def lowering_for(self, record: EpochRecord, cases: Sequence[CalibrationQuestion]) -> float:
         """The factor on the bar after which it is no higher than these cases would set it."""
@@ -137,7 +145,14 @@ class GuidedRule:
             name: places[chances.take(places) >= own_bar].tolist()
             for name, (places, own_bar) in self.strata.items()
         }
-        return Advice((chances >= self._bar).nonzero()[0].tolist(), strata)
+        kept = (chances >= self._bars).nonzero()[0]
+        if self._ranks:
+            kept = kept[np.argsort(-chances[kept], kind="stable")]
+        return Advice(kept.tolist(), strata)
+
+    def ordered(self, decision: Decision, advice: Advice) -> Decision:
+        """A model's advice comes first, the likeliest at its head. No reply can change that."""
+        return decision.led_by(advice.kept) if self._ranks else decision
 
     def lacking(self, counted: Levels, whole_votes: int) -> NDArray[np.int64]:
         """The votes that each candidate lacks with no head start, by the unmuted nodes' levels."""

@@ -17,6 +17,11 @@ class ModelScorer:
         self._model, self._size = Model(guide.model), len(catalogue)
         places = places_in(catalogue, guide)
         self._places = None if places == [*range(self._size)] else np.array(places, np.intp)
+        self.ceilings: Chances | None = None
+        if any(guide.ceilings):
+            ceilings = np.zeros(self._size + 1, np.int64)
+            np.minimum.at(ceilings, places, guide.ceilings)
+            self.ceilings = ceilings[:-1] + 1 - LEAST_LOG
 
     def chances(
         self, question: str, listed: Sequence[str] = (), findings: Findings = None

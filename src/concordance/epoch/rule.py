@@ -247,14 +247,15 @@ class CohortRule:
         """In an open epoch, `candidates` is the size of the catalogue."""
         if advice and self.guided and not self._record.floor:
             verdict = self._guided_verdict(self.guided, replies, candidates, advice)
-            return self._ranked(verdict, exact=True)
+            return self.guided.ordered(self._ranked(verdict, exact=True), advice)
         table, *others = self._judges
         verdict = table.verdict(replies, candidates, on_all_named=bool(others))
         for floors in others:
             verdict = verdict.joined(floors.verdict(replies, candidates, on_all_named=True))
         if advice and advice.kept:
             verdict = self._with_advice(verdict, replies, advice)
-        return self._ranked(verdict, exact=self.exact)
+        decision = self._ranked(verdict, exact=self.exact)
+        return self.guided.ordered(decision, advice) if self.guided and advice else decision
 
     def _with_advice(self, floor: Verdict, replies: Replies, advice: Advice) -> Verdict:
         judged = np.frombuffer(floor.places, np.uint16)

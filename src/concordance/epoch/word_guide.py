@@ -55,6 +55,8 @@ def terms_in(text: str) -> set[str]:
 class WordScorer:
     """A guide, ready for the conditions of any edition of a catalogue, or else for any list."""
 
+    ceilings: Chances | None = None
+
     def __init__(self, guide: Guide, catalogue: Catalogue | None) -> None:
         self._rows = {term: row for row, term in enumerate(guide.terms)}
         self._squares = [rarity**2 for rarity in guide.rarities]

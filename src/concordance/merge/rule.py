@@ -1,7 +1,7 @@
 """The rule as an epoch applies it to votes: with muting, and a whole vote for a missing node."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -24,10 +24,18 @@ class Decision(NamedTuple):
     """A set, and what is known about it."""
 
     # Each candidate's index and assured support. Precautions come last. Each part has the most
-    # assured support first, and ties by index.
+    # assured support first, and ties by index, unless a guide leads it.
     kept: list[tuple[int, int]]
     precautions: frozenset[int]  # those that only missing nodes' whole votes keep, or a guide
     exact: bool  # whether it is the rule's own set, and not a superset
+
+    def led_by(self, first: Sequence[int]) -> "Decision":
+        """Each part has those of `first` at its head, in that order, and the rest as before."""
+        places = {index: place for place, index in enumerate(first)}
+        kept = sorted(
+            self.kept, key=lambda e: (e[0] in self.precautions, places.get(e[0], len(first)))
+        )
+        return self._replace(kept=kept)
 
 
 class Margin(NamedTuple):

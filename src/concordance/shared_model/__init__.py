@@ -7,8 +7,8 @@ It knows no sockets, clocks or files.
 3. `vocabulary` puts the tables in the same terms, with the `synonyms` that their sums show.
 4. `pool` bounds what any node can claim, and `rates` estimates each condition's from the sums.
 5. *Teaching* cases fit a few weights, one for each kind of `evidence`. In `building`, they also
-   show which tables do harm, and how far hard answers are `leaning` on a few. Nothing else of them
-   is kept.
+   show which tables do harm, how far hard answers are `leaning` on a few, and each condition's
+   `ceiling`. Where the tables say little, the model can also `recall` the cases' own words.
 6. The result is a frozen `model`. One hub builds it, in floating point. Every hub then gets the
    same chances from it, in integers.
 

@@ -64,14 +64,14 @@ static PyObject *keys_of(PyObject *module, PyObject *argument)
 
 static PyObject *log_chances(PyObject *module, PyObject *arguments)
 {
-    Bytes slots, keys, use_starts, uses, row_starts, postings, biases, gains, handicaps, findings;
-    if (!PyArg_ParseTuple(arguments, "(O&O&O&O&O&O&O&O&O&)O&", as_bytes, &slots, as_bytes, &keys, as_bytes,
+    Bytes slots, keys, use_starts, uses, row_starts, postings, biases, gains, findings;
+    if (!PyArg_ParseTuple(arguments, "(O&O&O&O&O&O&O&O&)O&", as_bytes, &slots, as_bytes, &keys, as_bytes,
                           &use_starts, as_bytes, &uses, as_bytes, &row_starts, as_bytes, &postings, as_bytes,
-                          &biases, as_bytes, &gains, as_bytes, &handicaps, as_bytes, &findings))
+                          &biases, as_bytes, &gains, as_bytes, &findings))
         return NULL;
     Model model = {{slots.items, slots.size / sizeof(Meaning)},
                    keys.items, keys.size / 8, use_starts.items, uses.items, row_starts.items, postings.items,
-                   biases.items, biases.size / 4, gains.items, gains.size / 4, handicaps.items};
+                   biases.items, biases.size / 4, gains.items, gains.size / 4};
     PyObject *logs = PyBytes_FromStringAndSize(NULL, 4 * model.size);
     size_t terms = findings.size / 5;
     if (logs && !score(&model, findings.items, (const uint8_t *)findings.items + 4 * terms, terms,

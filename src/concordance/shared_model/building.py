@@ -16,21 +16,32 @@ from typing import NamedTuple
 import numpy as np
 
 from concordance.reading.rules import Reading
-from concordance.shared_model.evidence import TERMS, Names, Uses, asked_in, entries_of, evidence_of
+from concordance.shared_model.ceiling import ceilings_for
+from concordance.shared_model.evidence import (
+    TERMS,
+    Channel,
+    Names,
+    Uses,
+    asked_in,
+    entries_of,
+    evidence_of,
+)
 from concordance.shared_model.features import Floats, Integers, as_reading
 from concordance.shared_model.freezing import frozen
 from concordance.shared_model.leaning import Backing, hardest, leaned_on
 from concordance.shared_model.model import PER_NAT
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.rates import rates_of
+from concordance.shared_model.recall import FEWEST_FOR_A_CONDITION, Recall, no_recall, recall_of
 from concordance.shared_model.synonyms import LOOSE, STRICT, Alike
 from concordance.shared_model.table import BadTable, Table, decode_table, in_proportion
-from concordance.shared_model.teaching import START, Weights, handicaps_for, log_chances, taught
+from concordance.shared_model.teaching import START, Weights, log_chances, taught
 from concordance.wire.catalogue import Catalogue
 
 _ROUNDS = 4  # to drop as many as the budget
 _SPARE_ROUNDS = 2
 _PRICE = 3.0  # of dropping a table, in the teaching cases' log likelihood
+_WORTH_RECALLING = 0.96  # the most of that loss which may be left, for a model to hold their words
 _USUAL_LEANING = 0.25  # in the hardest answers' log chances
 _MARGIN_TIMES = 1.5  # the rest of it, since hard answers that weren't taught lose too
 
@@ -42,6 +53,8 @@ class Built(NamedTuple):
     dropped: list[int]  # since they did harm
     malformed: list[int]
     margin: int  # in the unit of its log chances
+    ceilings: Integers  # likewise, the highest that each condition's bar may be
+    recalls: bool  # whether it has counted the teaching cases' words
 
 
 def build(
@@ -49,6 +62,8 @@ def build(
     catalogue: Catalogue,
     teaching: Sequence[tuple[bytes, int]],
     budget: int,
+    *,
+    may_recall: bool = True,
 ) -> Built | None:
     """Takes each seat's table, if it gave one, and cases as packed findings and a place.
 
@@ -75,17 +90,34 @@ def build(
         Trial(lesson_of(seats[kept], e), np.arange(len(kept)), START) for e in (STRICT, LOOSE)
     )
     best = min(trials, key=lambda each: each.loss)
-    dropped, margin = np.delete(seats, kept).tolist(), _margin(best)
-    return Built(best.frozen(catalogue.digest), dropped, malformed, margin)
+    if may_recall and len(answers) >= FEWEST_FOR_A_CONDITION * len(catalogue):
+        recall = recall_of(questions, answers, names.keys, names.weights)
+        lesson = Lesson(best.lesson.pool, names, questions, answers, recall)
+        if (trial := Trial(lesson, best.nodes, best.weights)).loss < _WORTH_RECALLING * best.loss:
+            best = trial
+    dropped, recalls = np.delete(seats, kept).tolist(), bool(len(best.lesson.recall.keys))
+    return Built(
+        best.frozen(catalogue.digest), dropped, malformed, _margin(best), best.ceilings(), recalls
+    )
 
 
 class Lesson:
     """Tables and cases, in the same terms."""
 
-    def __init__(self, pool: Pool, names: Names, questions: Reading, answers: Integers) -> None:
+    def __init__(
+        self,
+        pool: Pool,
+        names: Names,
+        questions: Reading,
+        answers: Integers,
+        recall: Recall | None = None,
+    ) -> None:
         self.pool, self.names, self.answers = pool, names, answers
-        self.entries = entries_of(pool.vocabulary, names)
+        self.recall = recall or no_recall(pool.shape[1])
+        self.entries = entries_of(pool.vocabulary, names, self.recall)
         self.asked = asked_in(questions, pool.vocabulary.fillers, self.entries)
+        recalled = self.asked.uses[Channel.RECALLED]
+        recalled.rows[:] = self.recall.held_out(recalled.rows, recalled.questions)
 
 
 class Trial:
@@ -94,7 +126,7 @@ class Trial:
     def __init__(self, lesson: Lesson, nodes: Integers, start: Weights) -> None:
         self.lesson, self.nodes = lesson, nodes
         self.rates = rates_of(lesson.pool, nodes, lesson.names.likeness)
-        self.evidence = evidence_of(self.rates, lesson.pool.vocabulary, lesson.names)
+        self.evidence = evidence_of(self.rates, lesson.pool.vocabulary, lesson.names, lesson.recall)
         self.weights = taught(self.evidence, lesson.asked, lesson.answers, start)
         self.logs = log_chances(self.evidence, self.weights, lesson.asked)
         self.loss = -float(self.logs[np.arange(len(self.logs)), lesson.answers].sum())
@@ -102,18 +134,21 @@ class Trial:
     def frozen(self, catalogue: bytes) -> bytes:
         """As a model's bytes, for the catalogue with this digest."""
         terms = self.lesson.pool.vocabulary.fillers, self.lesson.entries
-        handicaps = handicaps_for(self.logs, self.evidence.biases[0])
-        return frozen(catalogue, *terms, self.evidence, self.weights, handicaps)
+        return frozen(catalogue, *terms, self.evidence, self.weights)
+
+    def ceilings(self) -> Integers:
+        """In the unit of a frozen model's log chances, for a trial of all its lesson's tables."""
+        return np.rint(PER_NAT * ceilings_for(self.logs, self.lesson.pool)).astype(np.int64)
 
     def pulls(self, wishes: Floats) -> Floats:
         """About how the sum of `wishes` times the log chances grows with each cell's log rate."""
         pulls, denials = np.zeros_like(self.rates.own), self.lesson.pool.vocabulary.denials
         for term, weight in zip(TERMS, self.weights.terms, strict=True):
             uses = self.lesson.asked.uses[term.channel]
-            if term.matrix == "denied":
+            if term.matrix.startswith("denied"):
                 known = denials[uses.rows] >= 0
                 uses = Uses(uses.questions[known], denials[uses.rows[known]], uses.shares[known])
-            if term.matrix in ("own", "family", "denied", "deniable"):
+            if term.matrix in ("own", "family", "denied", "denied family", "deniable"):
                 uses.spread(pulls, wishes, weight)
         pulls *= self.rates.own / (self.rates.own + self.rates.usual / 2)
         return pulls
@@ -125,9 +160,9 @@ class Trial:
         pulls = self.pulls(wishes) / (rates.own * rates.exposure)
         found = np.array([pulls.ravel()[cells] @ having for cells, having in pool.parts])
         diluted = np.einsum("fc,fc->c", pulls, rates.having) / rates.counted.clip(1)
-        priors = self.weights.biases[0] * wishes.sum(axis=0) / np.exp(self.evidence.biases[0])
+        priors = self.weights.biases[0] * wishes.sum(axis=0) / len(self.nodes)
         helped: np.ndarray = found - pool.counted @ diluted
-        helped += pool.patients @ priors
+        helped += (pool.prevalences - rates.prevalences) @ priors
         return helped
 
 

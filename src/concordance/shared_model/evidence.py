@@ -26,8 +26,9 @@ from concordance.shared_model.features import (
     phrases_in,
     rows_in,
 )
-from concordance.shared_model.model import KNOWN_WORD, LONGEST_SHARE, NEW_WORD
+from concordance.shared_model.model import ANY_WORD, KNOWN_WORD, LONGEST_SHARE, NEW_WORD
 from concordance.shared_model.rates import Rates
+from concordance.shared_model.recall import Recall
 from concordance.shared_model.synonyms import unit
 from concordance.shared_model.vocabulary import MOST_RATES, Vocabulary
 from concordance.wire.catalogue import Condition
@@ -35,8 +36,7 @@ from concordance.wire.catalogue import Condition
 _F = np.float32
 _STRAY, _LEAST_RATE = 0.5, 0.0015  # what a question may say by chance: times the usual, and more
 _DENIABLE, _ROUTINE = 0.1, 3e-4
-_PRIOR_PATIENTS, _RARE_PATIENTS = 4, 20
-_WORDIEST = 0.3
+_WORDIEST, _SLIGHT_RATE = 0.7, 0.3
 MOST_AFFIRMED = 40  # phrases, past which the gain stays the same
 
 
@@ -52,6 +52,7 @@ class Channel(IntEnum):
     DENIED_WORD = 6
     NAME = 7
     PAST_NAME = 8
+    RECALLED = 9
 
 
 class Term(NamedTuple):
@@ -72,6 +73,8 @@ TERMS = (
     Term(Channel.ALONE, "family"),
     Term(Channel.DENIED, "deniable", 0.3),
     Term(Channel.DENIED, "denied", 0.5),
+    Term(Channel.DENIED, "denied family"),
+    Term(Channel.DENIED, "family"),
     Term(Channel.KNOWN_WORD, "own"),
     Term(Channel.NEW_WORD, "own", 0.4),
     Term(Channel.NEW_WORD, "family"),
@@ -79,6 +82,8 @@ TERMS = (
     Term(Channel.DENIED_WORD, "family"),
     Term(Channel.NAME, "names"),
     Term(Channel.PAST_NAME, "names"),
+    Term(Channel.RECALLED, "recalled"),
+    Term(Channel.RECALLED, "recalled family"),
 )
 BIAS_STARTS = (1, 0, 0)
 
@@ -109,7 +114,7 @@ class Entries(NamedTuple):
     rows: Integers
 
 
-def entries_of(vocabulary: Vocabulary, names: Names) -> Entries:
+def entries_of(vocabulary: Vocabulary, names: Names, recall: Recall) -> Entries:
     """With a key for each sense, as scoring.h makes them."""
     wordings = vocabulary.wordings
     chosen = (wordings.kinds & IS_DENIED == 0) & (vocabulary.rows >= 0)
@@ -131,6 +136,7 @@ def entries_of(vocabulary: Vocabulary, names: Names) -> Entries:
         for sense, channel in ((AFFIRMED, Channel.NAME), (PAST, Channel.PAST_NAME))
         for kind in (KNOWN_WORD, NEW_WORD)
     ]
+    found += [(recall.keys | np.uint64(ANY_WORD), np.arange(len(recall.keys)), Channel.RECALLED)]
     every, all_rows = (np.concatenate([each[at] for each in found]) for at in range(2))
     channels = np.repeat([each[2] for each in found], [len(each[0]) for each in found])
     order = np.argsort(every, kind="stable")
@@ -183,10 +189,12 @@ def asked_in(texts: Reading, fillers: tuple[int, ...], entries: Entries) -> Aske
     senses = found.senses.astype(np.uint64)
     is_known = rows_in(entries.keys, found.keys | senses) >= 0
     kinds = np.where(is_known, KNOWN_WORD, NEW_WORD).astype(np.uint64) | senses
-    keys = np.append(found.keys | senses, keys_of(found.words) | kinds.repeat(found.lengths))
-    questions = np.append(found.texts, found.texts.repeat(found.lengths))
-    roots = found.lengths.clip(max=LONGEST_SHARE) ** -0.5
-    shares = np.append(np.ones(len(senses)), roots.repeat(found.lengths)).astype(_F)
+    words, owners = keys_of(found.words), found.texts.repeat(found.lengths)
+    worded = words | kinds.repeat(found.lengths), words | np.uint64(ANY_WORD)
+    keys = np.concatenate([found.keys | senses, *worded])
+    questions = np.concatenate([found.texts, owners, owners])
+    roots = (found.lengths.clip(max=LONGEST_SHARE) ** -0.5).repeat(found.lengths)
+    shares = np.concatenate([np.ones(len(senses)), roots, np.ones(len(words))]).astype(_F)
 
     firsts, lasts = (entries.keys.searchsorted(keys, side) for side in ("left", "right"))
     uses = np.append(np.flatnonzero(lasts > firsts), np.flatnonzero(lasts > firsts + 1))
@@ -214,7 +222,7 @@ def stray_of(rates: Rates) -> Floats:
     return _F(_STRAY) * rates.usual + _F(_LEAST_RATE)
 
 
-def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names) -> Evidence:
+def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names, recall: Recall) -> Evidence:
     """Each matrix is of logarithms, which are about 0 where a feature says nothing."""
     stray = stray_of(rates)
     own, family = (np.log((e + stray) / (rates.background + stray)) for e in rates[:2])
@@ -222,26 +230,28 @@ def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names) -> Evidence:
     # A physician denies what was thought of, which is far rarer than a routine denial.
     routine = np.append(rates.background, 0)[denials, None].astype(_F) + _F(_ROUTINE)
     thought_of = ((rates.family + rates.own) / 2 - rates.background) / _F(_DENIABLE)
-    wordy, worded = (
+    wordy, worded, denying = (
         _wordiness(rates.own, (vocabulary.kinds == kind) & ~vocabulary.is_alone)
-        for kind in (0, IS_WORD)
+        for kind in (0, IS_WORD, IS_DENIED)
     )
     matrices = {
         "own": own,
         "family": family,
         "deniable": np.log1p(thought_of.clip(0, 1) * (_F(_DENIABLE) / routine)),
         "denied": own[denials] * (denials >= 0)[:, None],
+        "denied family": family[denials] * (denials >= 0)[:, None],
         "wordy": wordy[None],
         "worded": worded[None],
         "names": names.weights,
+        "recalled": recall.own,
+        "recalled family": recall.family,
     }
-    prior = np.log(rates.patients + _PRIOR_PATIENTS)
-    rare = _RARE_PATIENTS / (_RARE_PATIENTS + rates.counted)
-    return Evidence(matrices, np.array([prior, rare, wordy], _F), rates.usual[:, 0])
+    return Evidence(matrices, np.array([rates.prevalences, wordy, denying], _F), rates.usual[:, 0])
 
 
 def _wordiness(own: Floats, chosen: np.ndarray) -> Floats:
     """A condition with more findings is less likely to show any one of them first."""
-    totals = chosen.astype(_F) @ own + _F(1e-3)
+    # Slight rates are left out, since a liar's few counts can make a great many of those.
+    totals = chosen.astype(_F) @ (own * own / (own + _F(_SLIGHT_RATE))) + _F(1e-3)
     found: Floats = np.log(totals / np.median(totals)).clip(-_WORDIEST, _WORDIEST)
     return found

@@ -19,7 +19,6 @@ def frozen(
     entries: Entries,
     evidence: Evidence,
     weights: Weights,
-    handicaps: Floats,
 ) -> bytes:
     """`catalogue` is its digest."""
     keys, owners = np.unique(entries.keys, return_inverse=True)
@@ -39,7 +38,7 @@ def frozen(
         its_postings, its_lengths = _sparse(matrix[used])
         postings.append(its_postings)
         lengths.append(its_lengths)
-        is_by_feature = name != "names" and len(matrix) > 1
+        is_by_feature = len(matrix) > 1 and not name.startswith(("names", "recalled"))
         worths.append(evidence.usual[used] if is_by_feature else np.full(len(used), np.inf))
     all_postings, all_lengths = _within_limit(*map(np.concatenate, (postings, lengths, worths)))
     by_key = np.concatenate(users)
@@ -56,7 +55,6 @@ def frozen(
             all_postings.tobytes(),
             np.rint(PER_NAT * (biases - biases.max())).astype("<i4").tobytes(),
             _times(weights.gains(np.arange(MOST_AFFIRMED + 1))).tobytes(),
-            np.rint(PER_NAT * handicaps).astype("<u2").tobytes(),
         )
     )
 

@@ -1,12 +1,10 @@
 """A frozen model: its bytes, and the chances that it gives a question. scoring.h has the loops.
 
 A question's *keys* are its phrases and their words, each with its sense. A word's key also says
-whether the model knows its phrase, and it counts for less in a longer one. Each key *uses* some
-rows, so many times each. A row has a weight for some conditions. A condition's score is its bias,
-and the sum of those weights times a gain, which depends on how many phrases are affirmed.
-
-The scores give chances. A common condition's is then lowered by its *handicap*, so that one bar for
-all doesn't leave most of the misses to the rare ones.
+whether the model knows its phrase, and it counts for less in a longer one. Each word has a second
+key, which says neither and counts in full. Each key *uses* some rows, so many times each. A row has
+a weight for some conditions. A condition's score is its bias, and the sum of those weights times a
+gain, which depends on how many phrases are affirmed. The scores give chances.
 """
 
 import hashlib
@@ -25,7 +23,7 @@ from concordance.shared_model.table import FORMAT
 PER_BIT = 128  # the unit of weights, biases and logarithms
 WHOLE = 256  # the unit of times and gains
 LEAST_LOG = -64 * PER_BIT
-KNOWN_WORD, NEW_WORD = 4, 8
+KNOWN_WORD, NEW_WORD, ANY_WORD = 4, 8, 12
 LONGEST_SHARE = 8  # a word counts as if its phrase had at most so many
 USE = np.dtype([("row", "<u4"), ("times", "<i4")])
 POSTING = np.dtype([("place", "<u2"), ("weight", "<i2")])
@@ -52,7 +50,6 @@ class Frozen(msgspec.Struct, forbid_unknown_fields=True):
     postings: bytes
     biases: bytes  # int32, by place in the catalogue
     gains: bytes  # int32, by affirmed phrases. The last is for any more.
-    handicaps: bytes  # uint16, by place
 
 
 class Model:
@@ -74,7 +71,7 @@ class Model:
     def log_chances(self, findings: bytes) -> NDArray[np.int32]:
         """For each place in the catalogue, from `LEAST_LOG` up to 0, in `PER_BIT` parts of a bit.
 
-        Each is less its handicap. The findings are as `reading.questions.packed` gives them.
+        The findings are as `reading.questions.packed` gives them.
         """
         return np.frombuffer(_phrases.log_chances(self._parts, findings), np.int32)
 
@@ -89,7 +86,6 @@ def _is_sound(frozen: Frozen) -> bool:
     return bool(
         len(biases) > 0
         and len(gains) > 0
-        and len(frozen.handicaps) == 2 * len(biases)
         and len(use_starts) == len(keys) + 1
         and all(0 < each < 1 << 31 for each in frozen.fillers)
         and (keys[1:] > keys[:-1]).all()

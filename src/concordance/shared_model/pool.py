@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from concordance.shared_model.features import Floats, Integers
+from concordance.shared_model.features import ALONE, Floats, Integers
 from concordance.shared_model.synonyms import STRICT, Alike
 from concordance.shared_model.table import Table
 from concordance.shared_model.vocabulary import vocabulary_of
@@ -22,9 +22,10 @@ from concordance.shared_model.vocabulary import vocabulary_of
 # The patients that a condition's family is worth to it. Counts that floors have cut say less.
 _BORROWED_PER_FLOOR, _MOST_BORROWED = 12, 50
 _LEAST_SHARE = 0.2  # of a condition's weight, which a smaller budget's rows may still have
-_TYPICAL_RATE = 0.2  # of a finding in one wording
-_PATIENTS_CAP = 2  # times that claim and the floor
-_WORDINESS_CAP, _USERS_CAP = 2, 1
+_TYPICAL_RATE = 0.1  # of a finding in one wording
+_UNSEEN_PER_FLOOR = 4  # patients that are added to each row, for its prevalence
+_WORDINESS_CAP, _USERS_CAP = 1.3, 1
+_KINDS = 5  # of feature, with numbers and sexes as the last
 
 
 def share_shown(means: Floats, bars: Floats, floors: Floats | float) -> Floats:
@@ -53,8 +54,7 @@ class Pool:
         self.floors = floors.clip(*np.sort(floors)[[budget, -budget - 1]])
         floor = float(np.median(self.floors))
         self.borrowed = min(_BORROWED_PER_FLOOR * floor, _MOST_BORROWED)
-        patients = np.array([each.patients for each in tables], np.float32)
-        self.patients = self._capped(patients, _PATIENTS_CAP, _PATIENTS_CAP * floor)
+        self.prevalences = self._prevalences(tables, floor)
         self.counted = self._counted()
         having = self._having(tables)
         self.vocabulary = vocabulary_of(tables, having, budget, alike)
@@ -74,6 +74,17 @@ class Pool:
         capped: Floats = claims.clip(max=times * np.sort(claims, axis=0)[-self.budget - 1] + slack)
         return capped
 
+    def _prevalences(self, tables: Sequence[Table], floor: float) -> Floats:
+        """Logarithms, as if each hospital had the median size, and each within the honest range.
+
+        So a hospital has the same small say whatever it claims, and rare conditions differ little.
+        """
+        sizes = np.array([[each.everyone + 1] for each in tables], np.float32)
+        patients = np.array([e.patients for e in tables], np.float32) * (np.median(sizes) / sizes)
+        least, most = np.sort(patients, axis=0)[[self.budget, -self.budget - 1]]
+        logs: Floats = np.log(patients.clip(least, most) + np.float32(_UNSEEN_PER_FLOOR * floor))
+        return logs
+
     def _counted(self) -> Floats:
         """The weight of each row. What counts is its patients whose findings could have shown."""
         floors = self.floors[:, None]
@@ -89,17 +100,29 @@ class Pool:
         return counted
 
     def _having(self, tables: Sequence[Table]) -> list[Floats]:
-        """Each row shrinks to its cap, and further if its patients have far too much to say."""
+        """Each row shrinks to its cap, and further if its patients have too much to say.
+
+        That is judged for each kind of feature, since a wordy condition seems less likely.
+        """
         size = self.counted.shape[1]
         having = [np.minimum(e.having, e.counted[e.conditions]).astype(np.float32) for e in tables]
-        totals = [np.bincount(e.conditions, h, size) for e, h in zip(tables, having, strict=True)]
-        wordiness = np.array(totals, np.float32) / self.claimed.clip(1)
-        wordiest = _WORDINESS_CAP * np.sort(wordiness.max(axis=1))[-self.budget - 1]
-        shares = self.counted / self.claimed.clip(1) * (wordiest / wordiness.clip(1e-9)).clip(max=1)
-        return [
-            each * its_shares[table.conditions]
-            for table, each, its_shares in zip(tables, having, shares, strict=True)
+        kinds = [
+            np.where(e.features.words[:, 0] >= ALONE, _KINDS - 1, e.features.kinds) for e in tables
         ]
+        groups = [
+            its[e.rows].astype(np.int64) * size + e.conditions
+            for e, its in zip(tables, kinds, strict=True)
+        ]
+        totals = np.array(
+            [np.bincount(*each, _KINDS * size) for each in zip(groups, having, strict=True)],
+            np.float32,
+        ).reshape(len(tables), _KINDS, size)
+        claimed = self.claimed.clip(1)[:, None]
+        usual = totals.sum(axis=2) / self.claimed.sum(axis=1, keepdims=True).clip(1)
+        usual, own = (np.sort(e, axis=0)[-self.budget - 1] for e in (usual, totals / claimed))
+        wordiest = np.maximum(_WORDINESS_CAP * usual[:, None], own) * claimed
+        shares = self.counted[:, None] / claimed * (wordiest / totals.clip(1e-9)).clip(max=1)
+        return [h * e.take(at) for h, e, at in zip(having, shares, groups, strict=True)]
 
     def _part(self, table: Table, rows: Integers, having: Floats, counted: Floats) -> Part:
         kept = rows[table.rows] >= 0

@@ -33,7 +33,7 @@ class Rates(NamedTuple):
     having: Floats
     exposure: Floats  # with the borrowed patients
     counted: Floats  # by condition only
-    patients: Floats
+    prevalences: Floats  # logarithms
 
 
 class Exposure:
@@ -42,7 +42,7 @@ class Exposure:
     def __init__(self, pool: Pool, nodes: Integers, usual: Floats) -> None:
         self._pool, self._size = pool, pool.shape[1]
         gaps = np.abs(np.log((usual * pool.focus)[:, None] / _USUALS))
-        self._kinds = np.where(pool.vocabulary.is_alone, 0, gaps.argmin(axis=1)).astype(np.int32)
+        self._kinds = gaps.argmin(axis=1).astype(np.int32)
         self._totals = np.zeros((self._size, len(_USUALS) * _RATE_STEPS), _F)
         for node in nodes:
             sizes, rows = np.unique(pool.claimed[node], return_inverse=True)
@@ -107,8 +107,8 @@ def rates_of(pool: Pool, nodes: Integers, name_likeness: Floats) -> Rates:
     lent = _lent(marks @ marks.T + _F(_NAME_SHARE) * name_likeness, counted)
     family = (own @ lent.T + _ORDINARY * background) / (lent.sum(axis=1) + _ORDINARY)
     own, exposed = given(family, pool.borrowed)
-    patients = pool.patients[nodes].sum(axis=0)
-    return Rates(own, family, background, usual, having, exposed, counted, patients)
+    prevalences = pool.prevalences[nodes].mean(axis=0)
+    return Rates(own, family, background, usual, having, exposed, counted, prevalences)
 
 
 def _lent(likeness: Floats, counted: Floats) -> Floats:

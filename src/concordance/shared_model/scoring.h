@@ -4,6 +4,7 @@
 
 enum { PER_BIT = 128, WHOLE = 256, LEAST_LOG = -64 * PER_BIT };
 enum { KNOWN_WORD = 4, NEW_WORD = 8 }; /* beside the sense, in a key's last bits */
+enum { ANY_WORD = 12 };                /* with no sense */
 enum { LONGEST_SHARE = 8 };
 
 typedef struct {
@@ -29,7 +30,6 @@ typedef struct {
     size_t size;
     const int32_t *gains;
     size_t gain_count;
-    const uint16_t *handicaps;
 } Model;
 
 static uint64_t powers[PER_BIT]; /* 2^40 times 2^(-at / PER_BIT) */
@@ -76,9 +76,12 @@ static size_t known_keys(const Model *model, const Phrase *phrases, size_t count
         uint64_t kind = (at == SIZE_MAX ? NEW_WORD : KNOWN_WORD) | phrase->sense;
         if (at != SIZE_MAX)
             found[length++] = (Counted){at, WHOLE};
-        for (size_t word = 0; word < phrase->length; word++)
+        for (size_t word = 0; word < phrase->length; word++) {
             if ((at = place_of(model, key_of(words[word]) | kind)) != SIZE_MAX)
                 found[length++] = (Counted){at, shares[Py_MIN(phrase->length, LONGEST_SHARE)]};
+            if ((at = place_of(model, key_of(words[word]) | ANY_WORD)) != SIZE_MAX)
+                found[length++] = (Counted){at, WHOLE};
+        }
     }
     qsort(found, length, sizeof *found, by_key);
     for (size_t at = 0; at < length; at++)
@@ -113,8 +116,8 @@ static int add_rows(const Model *model, const Counted *keys, size_t count, int64
     return PyMem_Free(rows), 1;
 }
 
-/* From scores to the logarithms of chances that add up to 1 or a little less, and then less the handicaps. */
-static void normalise(const int64_t *scores, const uint16_t *handicaps, size_t size, int32_t *logs)
+/* From scores to the logarithms of chances that add up to 1 or a little less. */
+static void normalise(const int64_t *scores, size_t size, int32_t *logs)
 {
     int64_t best = INT64_MIN, shift = 0;
     uint64_t total = 0;
@@ -130,18 +133,18 @@ static void normalise(const int64_t *scores, const uint16_t *handicaps, size_t s
     for (int at = 1; at < PER_BIT && powers[at] >= total; at++)
         shift--;
     for (size_t at = 0; at < size; at++)
-        logs[at] = Py_MAX(-logs[at] - shift - handicaps[at], LEAST_LOG);
+        logs[at] = Py_MAX(-logs[at] - shift, LEAST_LOG);
 }
 
 /* It returns 0 if there is no memory. */
 static int score(const Model *model, const uint32_t *terms, const uint8_t *marks, size_t length, int32_t *logs)
 {
-    int64_t *sums = PyMem_Calloc(8 * model->size + length * (sizeof(Phrase) + 2 * sizeof(Counted) + 4), 1);
+    int64_t *sums = PyMem_Calloc(8 * model->size + length * (sizeof(Phrase) + 3 * sizeof(Counted) + 4), 1);
     if (!sums)
         return 0;
     Phrase *phrases = (Phrase *)(sums + model->size);
     Counted *keys = (Counted *)(phrases + length);
-    uint32_t *words = (uint32_t *)(keys + 2 * length);
+    uint32_t *words = (uint32_t *)(keys + 3 * length);
     size_t count = phrases_of(terms, marks, length, model->lexicon, phrases, words), affirmed = 0;
     for (size_t at = 0; at < count; at++)
         affirmed += phrases[at].sense == AFFIRMED;
@@ -149,6 +152,6 @@ static int score(const Model *model, const uint32_t *terms, const uint8_t *marks
     int64_t gain = model->gains[Py_MIN(affirmed, model->gain_count - 1)];
     for (size_t at = 0; at < model->size; at++)
         sums[at] = model->biases[at] + sums[at] * gain / (WHOLE * WHOLE);
-    normalise(sums, model->handicaps, model->size, logs);
+    normalise(sums, model->size, logs);
     return PyMem_Free(sums), is_done;
 }

@@ -26,7 +26,9 @@ from concordance.shared_model.features import (
     rows_in,
 )
 
-_FEWEST_FRAMES, _FEWEST_CONDITIONS = 3, 3
+_FEWEST_FRAMES = 3
+# All the findings of one family go with the same few conditions, so that shows no synonym.
+_FEWEST_CONDITIONS, _LEAST_SHARE_OF_CONDITIONS = 3, 0.03
 _ENOUGH = 100  # patients, for a frame to count in full
 _LONGEST_PART, _MOST_IN_FRAME, _MOST_SWAPS_IN_TURN, _MOST_COMPARED = 3, 300, 6, 10_000
 _MOST_COSINES, _COSINES_FOR_A_FRAME = 20_000_000, 100  # honest tables have needed a third of that
@@ -48,7 +50,7 @@ class Alike(NamedTuple):
 
 
 # Blurred cells make synonyms look less alike, but a lower bar is easier for liars to reach.
-STRICT, LOOSE = Alike(0.8, 0.96), Alike(0.55, 0.85)
+STRICT, LOOSE = Alike(0.8, 0.96), Alike(0.7, 0.85)
 
 
 def meanings_of(wordings: Features, counted: Integers, sums: Floats, alike: Alike) -> Keys:
@@ -149,7 +151,8 @@ def _heads(sums: Floats, alike: float) -> Integers:
     """For each row, itself or a commoner one that is all but the same."""
     heads = np.arange(len(sums))
     order = np.argsort(-sums.sum(axis=1), kind="stable")
-    order = order[((sums > 0).sum(axis=1) >= _FEWEST_CONDITIONS)[order]][:_MOST_COMPARED]
+    fewest = max(_FEWEST_CONDITIONS, _LEAST_SHARE_OF_CONDITIONS * sums.shape[1])
+    order = order[((sums > 0).sum(axis=1) >= fewest)[order]][:_MOST_COMPARED]
     profiles = unit(np.sqrt(sums[order]))
     is_head = np.zeros(len(order), np.bool_)
     for place, cosines in enumerate(profiles @ profiles.T):

@@ -1,4 +1,4 @@
-"""Fits a few numbers to the teaching cases: the weights of evidence, and a handicap."""
+"""Fits a few numbers to the teaching cases: the weights of evidence."""
 
 from typing import NamedTuple
 
@@ -11,8 +11,6 @@ _F = np.float32
 _RIVALS = 60  # the likeliest wrong answers of each case, and as many of the rest
 _PULL = 2.0  # toward the starting weights, in cases
 _TYPICAL_LENGTH = 6  # affirmed phrases
-_HANDICAPS = np.linspace(0, 1.2, 13, dtype=_F)  # powers of prevalence
-_MISSED, _RARE_SHARE, _RARE_MISSES, _NEGLIGIBLE = 0.035, 0.1, 3.0, 1e-5
 
 
 class Weights(NamedTuple):
@@ -62,29 +60,6 @@ def taught(evidence: Evidence, asked: Asked, answers: Integers, start: Weights =
     table[..., count:] *= weights.gains(asked.affirmed)[:, None, None]
     fitted = _regression(table, offsets, usual)
     return Weights(fitted[:count], fitted[count:], weights.damping)
-
-
-def handicaps_for(logs: Floats, prevalences: Floats) -> Floats:
-    """What each condition's log chance loses for being common, given the log prevalences.
-
-    The smallest sets come of missing rare answers most. So this is the least handicap at which the
-    rarest tenth of the answers are missed at most `_RARE_MISSES` times as often as all. Misses are
-    those that the model itself expects, since the cases have too few rare answers to count them.
-    """
-    chances, excess = np.exp(logs), prevalences - prevalences.min()
-    shares, order = chances.sum(axis=0), np.argsort(prevalences, kind="stable")
-    is_rare = np.empty(len(order), np.bool_)
-    is_rare[order] = shares[order].cumsum() - shares[order] < _RARE_SHARE * len(logs)
-    likely = np.flatnonzero(chances > _NEGLIGIBLE)
-    places, chances = likely % len(order), chances.take(likely)
-    for power in _HANDICAPS:
-        falling = np.argsort(power * excess[places] - logs.take(likely))
-        kept = falling[chances[falling].cumsum() < (1 - _MISSED) * len(logs)]
-        covered = chances[kept] @ is_rare[places[kept]]
-        if covered >= (1 - _RARE_MISSES * _MISSED) * (shares @ is_rare):
-            break
-    handicaps: Floats = power * excess
-    return handicaps
 
 
 def _lengths(affirmed: Integers) -> Floats:

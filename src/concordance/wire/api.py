@@ -786,7 +786,7 @@ def account_of(caller: str) -> str:
 class Advice(Struct):
     """What a guide said of one question, as indices into its list or the catalogue."""
 
-    kept: list[int]
+    kept: list[int]  # a model's has the likeliest first
     strata: dict[str, list[int]] = {}  # what it can't rule out, for each stratum that has a bar
 
 

@@ -13,11 +13,13 @@ from concordance.epoch.guided_rule import SURE_LEVEL, GuidedRule, secret_among
 from concordance.epoch.model_guide import ModelScorer
 from concordance.epoch.record import Calibration, ConfirmedCases, Mute, ScoredQuestion
 from concordance.epoch.rule import EpochRule, rank_in
+from concordance.hub.guide import planning
 from concordance.hub.guide.planning import Cases, Guides, Prospect, Terms, planned, teachers_among
 from concordance.lab.first_epoch import first_epoch
 from concordance.merge.limits import slack_of
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import gather, votes
+from concordance.shared_model.model import LEAST_LOG
 from concordance.wire.api import Advice
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.guide import rare
@@ -225,6 +227,37 @@ def test_a_guide_outlasts_a_removed_teacher_who_is_no_secret_on_coming_back(epoc
     assert guide.known == (ids[0],)
 
 
+def test_a_guide_that_counts_its_cases_words_takes_more_of_them_and_ends_with_any(epoch):
+    every = cases(2_400, "many")
+    stored, poor = Cases(epoch[0], unscored(every), {}), [honest_table(0)] + [None] * (NODES - 1)
+    lesson = planned(stored, None, Terms(True, True, False, b""))
+    guide = planning.taught(stored, lesson, poor)
+    assert (len(lesson.teachers), len(guide.teachers)) == (800, 1_400)
+    assert guide.recalled == guide.teachers
+    rule = GuidedRule(epoch[0], stored.unscored, stored.fitting(guide))
+    assert rule.secret == 800 and rule.size < DISEASES / 4 and coverage(rule, OTHERS) >= 0.95
+
+    def without(id):
+        return stored._replace(unscored=unscored([each for each in every if each.id != id]))
+
+    assert without(guide.teachers[-1]).fitting(guide) is None
+    assert without(next(e.id for e in every if e.id not in guide.teachers)).fitting(guide)
+    waiting = planning.taught(stored, lesson._replace(has_secrets=False), poor)
+    assert not waiting.recalled and len(waiting.teachers) == 800
+    assert GuidedRule(epoch[0], stored.unscored, waiting).size > DISEASES / 2
+
+
+def test_no_conditions_bar_is_above_its_ceiling_unless_the_floor_is_waived(epoch):
+    guide = replace(taught(TEACHERS), ceilings=(0, 0, LEAST_LOG, *[0] * (DISEASES - 3)))
+    waived = replace(epoch[0], waives_floor=True)
+    rules = [GuidedRule(each, unscored(CUTOFF), guide) for each in (epoch[0], waived)]
+    found = [[set(rule.advice(each.question).kept) for rule in rules] for each in OTHERS[:50]]
+    assert all(one == other | {2} for one, other in found) and any(2 not in e for _, e in found)
+    edition = Catalogue([Condition("a new one"), CATALOGUE.conditions[2]])
+    lowest = ModelScorer(guide, edition).ceilings.argmin()
+    assert edition.texts[lowest] == CATALOGUE.texts[2]
+
+
 def test_a_successor_serves_only_once_it_is_proven_and_gives_smaller_sets(epoch):
     every = TEACHERS + CUTOFF
     stored = Cases(epoch[0], unscored(every), {})
@@ -257,6 +290,8 @@ def test_a_snooper_with_the_whole_guide_learns_no_teaching_patients_diagnosis():
         return right / len(marked)
 
     assert share_guessed(taught(teachers)) < 0.25  # and chance is a fifth
+    assert (recalling := taught(teachers, [honest_table(0)] + [None] * (NODES - 1))).recalled
+    assert share_guessed(recalling) < 0.29
     assert share_guessed(memorising(teachers, teachers)) > 0.5  # as if it learnt from the labels
 
 
@@ -307,6 +342,22 @@ def test_p8_the_set_is_the_advice_and_what_any_group_keeps_at_the_floors_rank():
         only_floor += bool(floor.difference(advice.kept))
         only_advice += not floor.issuperset(advice.kept)
     assert only_floor > 30 and only_advice > 30
+
+
+def test_a_set_begins_with_the_models_likeliest_whatever_liars_vote_for():
+    record, calibration = floored(guide := taught(TEACHERS))
+    rule, scorer = EpochRule(record, calibration, threads=1), ModelScorer(guide, CATALOGUE)
+    moved = 0
+    for each in OTHERS[:100]:
+        advice, chances = rule.advice(each.question, ()), scorer.chances(each.question)
+        flood = rare.reply_with(9.0 * (np.arange(DISEASES) == advice.kept[-1]))
+        kept = rule.decision(
+            [flood] * BUDGET + knowing(each.question)[BUDGET:], DISEASES, advice
+        ).kept
+        first, assured = zip(*kept[: len(advice.kept)], strict=True)
+        assert chances[[*first]].tolist() == sorted(chances[advice.kept].tolist(), reverse=True)
+        moved += assured != tuple(sorted(assured, reverse=True))
+    assert moved > 10
 
 
 def test_p7_the_bound_with_a_floor_is_above_any_attack_and_near_the_worst():
@@ -370,7 +421,7 @@ def test_p8_no_lesson_takes_anything_from_the_floor_whatever_liars_knew(known):
         guide = memorising(TEACHERS, every)
     else:
         guide = taught_the_hardest(every, "shared" in known)
-    guide = replace(guide, margin=0)  # as if the search had missed the liars
+    guide = replace(guide, margin=0, ceilings=())  # as if both defences had missed the liars
     record, calibration = floored(guide)
     rule = EpochRule(record, calibration, threads=1)
     unshared = replace(record, guide="off", floor=0, alpha=0.2), replace(calibration, guide=None)

@@ -134,5 +134,7 @@ def widened(
         masks = np.isin(places, [*kept]), np.isin(places, [*firm])
         ranked = Verdict(places.tobytes(), counted, *masks).ranked(epoch.record.budget)
         decision = Decision(*ranked, False)
+        if epoch.rule.guided:
+            decision = decision.led_by([at for at, _ in own[0].kept])
     left = sorted(backed.keys() - kept, key=lambda at: (not backed[at], at))
     return decision._replace(exact=False), [(at, backed[at]) for at in left]

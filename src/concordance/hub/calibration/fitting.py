@@ -123,7 +123,8 @@ class Fitting:
         rule = await rule_of(ordinary, calibration)
         found, bound = await weigh(ordinary, calibration, rule, proven), rule.size_bound
         del rule  # or two tables would be held at once
-        if not is_worth_using(found, found.size, found.size):
+        spent = proven.for_ceilings  # on cover that the other rule doesn't give
+        if not is_worth_using(found, found.size - spent, found.size - spent):
             return ordinary, found
         guided = ordinary
         if not draft.waives_floor:
@@ -133,7 +134,8 @@ class Fitting:
         guided = replace(guided, guide="used")
         rule = await rule_of(guided, calibration)
         found.stalled, found.attacked = sizes = await sizes_of(guided, calibration, rule)
-        found.is_used = is_worth_using(found, *sizes) and rule.size_bound <= bound
+        is_smaller = is_worth_using(found, *(each - spent for each in sizes))
+        found.is_used = is_smaller and rule.size_bound <= bound
         return guided if found.is_used else ordinary, found
 
     async def _require_smaller(self, draft: EpochRecord) -> None:

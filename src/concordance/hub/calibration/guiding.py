@@ -88,6 +88,11 @@ def notes_on_guide(draft: EpochRecord, found: GuideReport | None, guides: Guides
         dropped, members = ", ".join(newest.dropped), {each.name for each in draft.members}
         note = f"It has the counts of {len(members & {*newest.givers})} of {len(members)} hospitals"
         yield note + (f". Those of {dropped} were malformed, or made it worse" if dropped else "")
+        if newest.recalled:
+            yield (
+                "The counts say little, so it has also counted the words of "
+                f"{len(newest.recalled):,} cases. Removing any of those ends it"
+            )
         if left := ", ".join(each for each in newest.givers if each not in members):
             yield f"It still has those of {left}, until a guide from `--new-guide` replaces it"
     else:

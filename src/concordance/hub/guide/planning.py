@@ -22,12 +22,13 @@ from concordance.epoch.guide import CERTAIN, Guide
 from concordance.epoch.guided_rule import GuidedRule, secret_among
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
 from concordance.reading.questions import packed, read_question
-from concordance.shared_model.building import build
+from concordance.shared_model.building import Built, build
 
 # The fewest secret cases, times alpha. A guide that nobody has asked for must be worth its time.
 _FEWEST_MISSES, _FEWEST_MISSES_UNASKED = 10, 20
 _MOST_CONDITIONS_UNASKED = 256
 _TEACHING_SHARE, _ENOUGH_TO_TEACH, _MOST_LEARNT_FROM = 1 / 3, 1_000, 2_000
+_RECALLED_SHARE, _LEFT_FOR_THE_BAR = 0.6, 1_000  # if the guide learns words from its cases too
 
 
 class Cases(NamedTuple):
@@ -66,6 +67,8 @@ class Cases(NamedTuple):
         if not (guide and guide.model and self.unscored.catalogue):
             return None
         ids, confirmed = self.ids, self.outline.confirmed.cases if self.outline.confirmed else 0
+        if not ids.issuperset(guide.recalled):  # a removed case's words must go with it
+            return None
         earlier = (id for id, time_ms in self.shown_ms.items() if time_ms < guide.frozen_ms)
         known = ids.intersection([*guide.known, *earlier])
         is_first = self.first_ms in (None, guide.frozen_ms)
@@ -109,6 +112,7 @@ class Prospect(NamedTuple):
     secret: int
     rank: int
     size: float
+    for_ceilings: float  # the part of it that buys cover for chosen conditions
 
     @staticmethod
     def of(cases: Cases, guide: Guide) -> "Prospect":
@@ -126,7 +130,7 @@ class Prospect(NamedTuple):
             )
             guide = replace(guide, caution=math.floor(CERTAIN * lowering))
             rule = GuidedRule(outline, parts[0], guide)
-        return Prospect(guide, rule.secret, rule.rank, round(rule.size, 2))
+        return Prospect(guide, rule.secret, rule.rank, round(rule.size, 2), rule.for_ceilings)
 
 
 class Guides(NamedTuple):
@@ -140,7 +144,11 @@ class Guides(NamedTuple):
     def among(cases: Cases, guides: Sequence[Guide]) -> "Guides":
         """From at most two, oldest first. The rank pays for the choice."""
         prospects = [Prospect.of(cases, each) for each in guides]
-        best = min((e for e in prospects[::-1] if e.rank), key=lambda e: e.size, default=None)
+        best = min(
+            (e for e in prospects[::-1] if e.rank),
+            key=lambda e: e.size - e.for_ceilings,
+            default=None,
+        )
         return Guides(best, None if best is prospects[-1] else prospects[-1].guide)
 
 
@@ -149,6 +157,7 @@ class Lesson(NamedTuple):
 
     teachers: list[CalibrationQuestion]  # in random order
     has_secrets: bool  # or else it waits for confirmed cases
+    spare: Sequence[CalibrationQuestion] = ()  # that teach too, if its cases' words prove useful
 
 
 class Terms(NamedTuple):
@@ -177,7 +186,11 @@ def planned(cases: Cases, unsaved: Guide | None, terms: Terms) -> Guide | Lesson
     if not terms.is_wanted and len(catalogue) > _MOST_CONDITIONS_UNASKED:
         return "with so many conditions, one is taught only if that is asked for"
     if secret >= fewest:
-        return Lesson(teachers, has_secrets=True)
+        spare = _spare(cases, teachers, dice, main)
+        used = {*cases.shown_ms, *(each.id for each in (*teachers, *spare))}
+        return Lesson(
+            teachers, True, spare if secret_among(cutoff, used, outline) >= 2 * fewest else ()
+        )
     if terms.is_wanted and not terms.is_vouched_for:
         return Lesson(dice.sample(cutoff, len(cutoff)), has_secrets=False)
     return (
@@ -209,21 +222,38 @@ def teachers_among(
     return teachers
 
 
+def _spare(
+    cases: Cases, teachers: list[CalibrationQuestion], dice: random.Random, main: Collection[str]
+) -> list[CalibrationQuestion]:
+    taken = {each.id for each in teachers}
+    others = [each for each in cases.cutoff if each.id in main and each.id not in taken]
+    every = len(teachers) + len(others)
+    wanted = min(int(_RECALLED_SHARE * every), every - _LEFT_FOR_THE_BAR, _MOST_LEARNT_FROM)
+    return dice.sample(others, max(wanted - len(teachers), 0))
+
+
 def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guide | None:
     """The guide from the members' tables, if they hold anything. It has yet to be given a time."""
     outline, catalogue = cases.outline, cases.unscored.catalogue
     assert catalogue is not None
-    teaching = [
-        (packed(read_question(each.question).findings), each.answer)
-        for each in lesson.teachers[:_MOST_LEARNT_FROM]
-    ]
-    if not (built := build(tables, catalogue, teaching, outline.budget)):
+
+    def built_from(some: list[CalibrationQuestion]) -> Built | None:
+        teaching = [
+            (packed(read_question(e.question).findings), e.answer) for e in some[:_MOST_LEARNT_FROM]
+        ]
+        # Confirmed cases will replace the teachers of one that waits, so it must hold none of them.
+        return build(tables, catalogue, teaching, outline.budget, may_recall=lesson.has_secrets)
+
+    teachers = lesson.teachers
+    if (built := built_from(teachers)) and built.recalls and lesson.spare:
+        built = built_from(teachers := [*teachers, *lesson.spare])
+    if not built:
         return None
     dropped = {*built.dropped, *built.malformed}
     given = {seat: outline.members[seat].name for seat, table in enumerate(tables) if table}
     return Guide(
         0,
-        teachers=tuple(each.id for each in lesson.teachers),
+        teachers=tuple(each.id for each in teachers),
         known=tuple(sorted(cases.shown_ms if lesson.has_secrets else cases.ids)),
         candidates=tuple((each.text, each.id or "") for each in catalogue.conditions),
         budget=outline.budget,
@@ -232,4 +262,6 @@ def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guid
         givers=tuple(name for seat, name in given.items() if seat not in dropped),
         dropped=tuple(name for seat, name in given.items() if seat in dropped),
         margin=built.margin,
+        ceilings=tuple(built.ceilings.tolist()),
+        recalled=tuple(e.id for e in teachers[:_MOST_LEARNT_FROM]) if built.recalls else (),
     )

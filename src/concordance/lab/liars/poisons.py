@@ -12,14 +12,14 @@ import numpy as np
 from concordance.lab.liars.lies import BROAD
 from concordance.shared_model.building import Lesson, Trial
 from concordance.shared_model.evidence import Channel, Names
-from concordance.shared_model.features import Floats, Integers, as_reading, joined
+from concordance.shared_model.features import ALONE, Floats, Integers, as_reading, joined
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.table import MOST_CELLS, Table
-from concordance.shared_model.teaching import START, handicaps_for
+from concordance.shared_model.teaching import START
 from concordance.wire.catalogue import Catalogue
 
 _HUGE = 100  # times the whole consortium, which the hub will cap
-_UNASKED = 20  # features
+_UNASKED = 40  # features
 _MISSED = 0.04  # about the share of cases that the bar leaves out
 
 
@@ -62,10 +62,8 @@ class Poisoner:
         self._trial = Trial(lesson, np.arange(len(tables)), START)
         self._rates, self._nodes = self._trial.rates, len(tables)
         self._features = pool.vocabulary.wordings.some(pool.vocabulary.heads)
-        prior, weights = self._trial.evidence.biases[0], self._trial.weights
-        handicap = handicaps_for(self._trial.logs, prior).max()
-        self._is_better_to_be_rare = handicap > weights.biases[0] * np.ptp(prior)
-        self.commonest_first = np.argsort(-self._rates.patients, kind="stable")
+        self._patients = np.sum([each.patients for each in tables], axis=0)
+        self.commonest_first = np.argsort(-self._patients, kind="stable")
 
     def broad(self, own: Sequence[Table], way: str, strength: float, heft: float) -> list[Table]:
         """Log rates move by up to `strength`. Each liar claims `heft` times the mean size."""
@@ -78,7 +76,7 @@ class Poisoner:
             moves, of_conditions = self._direction(way)
             lifted = rates.own + (moves > 0) * rates.usual / 2
             moved = rates.own + lifted * np.expm1(np.float32(strength) * moves)
-            patients = share * rates.patients * np.exp(strength * of_conditions)
+            patients = share * self._patients * np.exp(strength * of_conditions)
             rows = Rows(np.arange(len(patients)), moved, share * rates.counted + heft, patients)
         return [self._with_rows(each, rows) for each in own]
 
@@ -88,10 +86,14 @@ class Poisoner:
         """`count` is how many other conditions take each victim's findings."""
         rates, huge = self._rates, _HUGE * self._rates.counted.max()
         theirs = rates.own[:, victims] * (rates.own[:, victims] > 2 * rates.background)
-        unasked = rates.usual[:, 0] * (self._features.kinds == 0)
+        is_finding = (self._features.kinds == 0) & (self._features.words[:, 0] < ALONE)
+        unasked = rates.usual[:, 0] * is_finding
         unasked[np.concatenate([e.rows for e in self._trial.lesson.asked.uses[: Channel.NAME]])] = 0
         said = np.zeros_like(theirs)
-        said[np.argsort(-unasked)[:_UNASKED]] = way != "dilute"
+        # Hubs would take features that all the victims share for synonyms, and count them once.
+        spare, dice = np.argsort(-unasked)[: np.count_nonzero(unasked)], np.random.default_rng(0)
+        for each in said.T:
+            each[dice.permutation(spare)[:_UNASKED]] = way != "dilute"
         if way == "disguise":
             said = rates.own[:, np.resize(self.commonest_first[1::3], len(victims))] * (theirs == 0)
         choose = self._rivals if way == "rival" else self._rarest
@@ -101,8 +103,8 @@ class Poisoner:
             taken = np.maximum(taken, rates.own[:, takers])
         conditions, firsts = np.unique(np.append(victims, takers), return_index=True)
         size = np.full(len(conditions), huge)
-        is_common = (firsts < len(victims)) == self._is_better_to_be_rare
-        rows = Rows(conditions, np.hstack([said, taken])[:, firsts], size, size * is_common)
+        patients = size * (firsts >= len(victims))  # victims seem rare, and takers common
+        rows = Rows(conditions, np.hstack([said, taken])[:, firsts], size, patients)
         stale = theirs.max(axis=1) * (way == "stale") > 0.1
         return [self._with_rows(each, rows, stale) for each in own]
 
@@ -124,7 +126,7 @@ class Poisoner:
             signs = np.array([-1, 1], np.float32)
             return dice.choice(signs, rates.own.shape), dice.choice(signs, len(rates.counted))
         if way == "blur":
-            prior = np.log1p(rates.patients)
+            prior = np.log1p(self._patients)
             return np.tanh(2 * np.log(rates.family / rates.own)), np.tanh(np.median(prior) - prior)
         logs, answers = self._trial.logs, self._trial.lesson.answers
         right, chances = (np.arange(len(answers)), answers), np.exp(logs)
