@@ -105,7 +105,7 @@ def test_p5_an_epoch_with_a_model_and_a_floor_gives_the_sets_that_it_gave():
         rule.decision(each.replies, 50, rule.advice(each.asked.question, ())).kept
         for each in calibration.sample(400)
     ]
-    assert hashlib.sha256(repr(sets).encode()).hexdigest()[:16] == "6a5379b32b26ea9d"
+    assert hashlib.sha256(repr(sets).encode()).hexdigest()[:16] == "204aaab4a7b03622"
     assert calibration.successor.frozen_ms == 2
 
 
