@@ -138,7 +138,8 @@ class Trial:
 
     def ceilings(self) -> Integers:
         """In the unit of a frozen model's log chances, for a trial of all its lesson's tables."""
-        return np.rint(PER_NAT * ceilings_for(self.logs, self.lesson.pool)).astype(np.int64)
+        logs: Floats = np.rint(PER_NAT * ceilings_for(self.logs, self.lesson.pool))
+        return logs.astype(np.int64)
 
     def pulls(self, wishes: Floats) -> Floats:
         """About how the sum of `wishes` times the log chances grows with each cell's log rate."""

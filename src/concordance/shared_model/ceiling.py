@@ -20,7 +20,7 @@ def ceilings_for(logs: Floats, pool: Pool) -> Floats:
     """Log chances, given those for the teaching cases. 0 leaves a condition's bar as it is."""
     counted = np.sort(pool.counted, axis=0)[::-1]
     shares = counted[: pool.budget].sum(axis=0) / counted.sum(axis=0).clip(1e-9)
-    excess = (shares - pool.budget / len(counted)).clip(0)
+    excess: Floats = (shares - pool.budget / len(counted)).clip(0)
     if not len(logs):
         return np.zeros_like(excess)
     rising = np.sort(logs, axis=None)
@@ -29,4 +29,5 @@ def ceilings_for(logs: Floats, pool: Pool) -> Floats:
         ceilings: Floats = (usual - (_DEPTH * excess).clip(max=most)).astype(np.float32)
         if np.count_nonzero(logs >= ceilings) <= _ROOM * len(logs):
             break
-    return ceilings * (ceilings < usual)
+    ceilings[ceilings >= usual] = 0
+    return ceilings

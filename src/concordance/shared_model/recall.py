@@ -48,17 +48,15 @@ def recall_of(questions: Reading, answers: Integers, named: Keys, names: Floats)
     users = np.bincount(rows, minlength=len(keys))
     best = np.argsort(-users, kind="stable")[:_MOST_WORDS]
     kept = keys[np.sort(best[users[best] >= _FEWEST_IN_A_CELL])]
-    rows = rows_in(kept, keys)[rows]
-    in_names = np.vstack([names > 0, np.zeros_like(names, bool, shape=names.shape[1:])])[
-        rows_in(named, kept)
-    ]
+    rows, size = rows_in(kept, keys)[rows], names.shape[1]
+    in_names = np.vstack([names > 0, np.zeros(size, np.bool_)])[rows_in(named, kept)]
 
     def without(fold: int) -> tuple[Floats, Floats]:
         some = (cases % _FOLDS != fold) & (rows >= 0)
-        having = np.zeros(in_names.shape, _F)
+        having: Floats = np.zeros((len(kept), size), _F)
         np.add.at(having, (rows[some], answers[cases[some]]), 1)
-        usual = (having.sum(axis=1, keepdims=True) + _F(0.5)) / _F(len(answers) + having.shape[1])
-        by_chance = usual * np.bincount(answers, minlength=having.shape[1]).astype(_F)
+        usual = (having.sum(axis=1, keepdims=True) + _F(0.5)) / _F(len(answers) + size)
+        by_chance = usual * np.bincount(answers, minlength=size).astype(_F)
         tells = having - 1 > by_chance + _SURPRISE * np.sqrt(by_chance)
         having = having * (tells & (having >= _FEWEST_IN_A_CELL)) + in_names
         profiles = unit((np.sqrt(having) * np.log(usual)).T)
