@@ -24,6 +24,7 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.merge.limits import default_budget, slack_of
 from concordance.node.config import ScorerConfig
+from concordance.wire.api import TokenRequest
 
 FACTORY = "outages_scorer:Model"
 EVERY_S, WATCHED_S, LIMIT_S = 0.2, 6, 400
@@ -84,6 +85,39 @@ class Bench:
         with self.row("Everything dies, from its start"):
             self.begin(*self.cluster.processes)
 
+    def save(self, title, since_s):
+        """Prints when an order is first saved."""
+
+        def is_saved():
+            with suppress(ConcordanceError), Client.from_profile(self.cluster.profile) as client:
+                return client.issue_token(TokenRequest(f"token-{time.time_ns()}"))
+
+        self.wait(is_saved)
+        print(f"{title}, until an order is saved | {time.monotonic() - since_s:.1f} s", flush=True)
+
+    def two(self):
+        first, second, third = (cluster := self.cluster).hubs[:3]
+        cluster.kill(*cluster.processes)
+        self.begin(first, *cluster.nodes)
+        time.sleep(30)
+        with self.row(title := "After a power cut, from the second hub's start"):
+            began_s = time.monotonic()
+            self.begin(second)
+            self.save(title, began_s)
+        with self.row("With one replica away, all the rest restart in turn"):
+            for name in first, second, *cluster.nodes:
+                cluster.restart(name)
+                time.sleep(2)
+        self.begin(third)
+
+    def replace(self):
+        cluster = self.cluster
+        with self.row("A replica is added, and another is removed as stolen"):
+            command(cluster, "hub", "add", cluster.directory, cluster.place_for("new"), "--replica")
+            cluster.welcome("new")
+            cluster.restart("new")
+            command(cluster, "hub", "remove", cluster.directory, cluster.hubs[0], "--stolen")
+
     def patch(self):
         for name in self.cluster.nodes:
             self.cluster.set_environment(name, {QUESTION_S: "0.04"})
@@ -118,7 +152,8 @@ class Bench:
             command(self.cluster, "member", "retire", *nodes)
 
 
-OUTAGES = "hubs", "nodes", "power", "patch", "suspension", "retire"  # the last is for good
+# The last two are for good, so run "replace" by itself.
+OUTAGES = "hubs", "nodes", "power", "two", "patch", "suspension", "retire", "replace"
 
 
 def main():
@@ -128,7 +163,7 @@ def main():
     parser.add_argument("--cases", type=int, default=2_000)
     parser.add_argument("--conditions", type=int, default=1_000)
     parser.add_argument("--after", type=int, default=30, help="seconds until a suspension")
-    parser.add_argument("--only", nargs="+", choices=OUTAGES, default=OUTAGES)
+    parser.add_argument("--only", nargs="+", choices=OUTAGES, default=OUTAGES[:-1])
     options = parser.parse_args()
     workload = options.folder / "workload"
     write_workload(workload, options.nodes, options.cases, options.conditions)

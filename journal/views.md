@@ -50,3 +50,34 @@ writes stop, where they used to be saved with a remark. No protocol can have bot
   A replica outside the view now acts only for a request of its own.
 - **One number got two records' files.** A change of view voided a reservation after the file was written, and the retry kept the number.
   Only one was ever offered, but `explain` could have read the other. A failed order could do the same before, and a number with a file is now passed over.
+
+## Changing the replicas
+
+The authority already signed a statement of the hubs' addresses, which travels as an order and reaches every node. It now also lists the replicas and
+their keys. Links, reads and the nodes' confirmation follow that statement at once, and only *saving* waits for a view. That is safe because the list changes by
+one name at a time, and a new replica is no voter until it has loaded.
+
+| Choice | Why |
+|---|---|
+| No command to replace | Removing a dead replica and then adding one never needs more than the two that run. Hubs refuse the other order. |
+| A setup carries its statement's number | Otherwise a replica with an old disk would propose the old list again. |
+| The file `views` is written at the first start | Otherwise a restart between the statement and its view would take the new list with no view at all. |
+| `--stolen` revokes the certificate first | That needs no vote, and a thief in the view could withhold its own, or propose views without end. |
+| The command sends nothing to the hub that it removes | It would have given the thief the admin's token. |
+| Replicas sign the current activation again, as they announce it | No new epoch is needed, and no node's link closes. A pin that only the ended key signed goes once a majority vouch for another. |
+| An ended key stays a TLS anchor | The first replica signs nearly every hospital's certificate. Hubs already noted each one that was shown, so they take those and no others. |
+
+## Not built
+
+**Replacing the secret while serving.** It has three kinds of use, which need different things.
+
+- *Seals*, of marks, notes, pages and deposits. Every hub must read the new one before any writes it, and nodes must hold new seals before hubs refuse
+  the old. That is three statements. Nodes keep the higher of two seals by their bytes, so each needs its generation in front.
+- *Hashes of questions* in the audit record. New ones can use the new secret, and confirming must try each earlier one.
+- *Hashes that are compared for good*: removed cases, ended tokens, erasures and shown cases. Hubs lack the texts, so these can't be hashed again, and a lookup
+  must try every generation. Two hubs that end the same token under different generations also give different orders.
+
+It can't travel as an order, since nodes keep those under the old secret, so each hub needs a new file.
+
+**Replacing the authority.** A statement could carry the next certificate, which each process would store and trust beside the old. But callers' profiles
+pin the authority too, and hand-signed hospitals need a new certificate, which replicas sign only in its last 150 days.

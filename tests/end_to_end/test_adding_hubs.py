@@ -175,7 +175,7 @@ def test_a_statement_names_only_the_hubs_that_have_moved_or_only_answer(founded)
         (lambda at: add_hub(at, parse_hub("hub-0=b.test"), 1), "is or was in use"),
         (lambda at: add_hub(at, parse_hub("extra=a.test"), 1), "hub-0 has that address"),
         (lambda at: add_hub(at, parse_hub("extra=b.test"), 1, at.directory / "no"), "--like"),
-        (lambda at: remove_hub(at, "hub-0"), "is a replica"),
+        (lambda at: remove_hub(at, "hub-0"), "is the only replica"),
         (lambda at: remove_hub(at, "north"), "not one of the hubs"),
     ],
 )

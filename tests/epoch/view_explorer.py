@@ -63,7 +63,11 @@ class Explorer:
         self.setups = scope.first, *scope.wanted
         self.names = sorted(replicas_of(self.setups))
         self.table = Table()
-        self.empty = Kept(Terms(0, True, (Setup(scope.first.replicas),)))
+        self.empty = {  # a new replica's configuration lists it
+            name: Kept(Terms(0, True, (Setup(setup.replicas),)))
+            for setup in reversed(self.setups)
+            for name in setup.replicas
+        }
         self.counts, self._forgets = Counter(), False
         self._cut = set()
         self._majorities = [
@@ -96,7 +100,7 @@ class Explorer:
     def walk(self, seed, stretches=40):
         """Disks may go back to any that they ever were. In each stretch, others are away."""
         dice, world, trace = random.Random(seed), self._start(), []
-        disks = [{(self.empty, False): None} for _ in self.names]
+        disks = [{(self.empty[name], False): None} for name in self.names]
         for _ in range(stretches):
             if world.owed_from and dice.random() < 0.5:  # another write takes its place
                 self.counts["saved"] += 1
@@ -141,11 +145,12 @@ class Explorer:
         first, hubs = self.scope.first, []
         view = View(1, tuple((name, name) for name in first.replicas), (first,))
         for name in self.names:
-            views = self.new_views(name, name, self.empty)
+            views = self.new_views(name, name, self.empty[name])
             if name in first.replicas and first.witnesses.names:
                 views = self.new_views(name, name, Kept(Terms(1, True, (first,)), 1, 1))
                 views._set(view=view, stage=Stage.LOADED, is_trusted=True)
-            views.note_recovered()
+            if name in first.replicas:
+                views.note_recovered()
             hubs.append(Hub(self.table.add_object(views), is_voter=name in first.replicas))
         self._first = [self._views(hub).kept for hub in hubs]
         return World(tuple(hubs))
@@ -154,7 +159,8 @@ class Explorer:
         return self.table.values[hub.views]
 
     def _terms(self, world):
-        return max(self._views(hub).kept.terms for hub in world.hubs)
+        terms = (self._views(hub).kept.terms for hub in world.hubs)
+        return max((each for each in terms if each.view), default=self._first[0].terms)
 
     def _is_lost(self, world):
         """Whether a member or a majority of voters lack it. A setup that is over learns of that."""

@@ -151,7 +151,7 @@ def test_answers_and_revocations_go_on_while_replicas_are_down_and_another_resta
         rig.mend(rig.inject(Fault("kill", ("hub-4",))))
         eventually(lambda: responds(cluster, "hub-4"))
         every_hub_answers(rig, ["hub-4"])
-        assert not cluster.status("hub-4").voting
+        eventually(lambda: cluster.status("hub-4").voting)
         assert client.revoke_token("first").remark is None
         is_revoked("first", ["hub-0", "hub-4", "answering-0"])
         assert not alert(rig, "hub-0", "no_majority")
@@ -159,9 +159,16 @@ def test_answers_and_revocations_go_on_while_replicas_are_down_and_another_resta
         rig.mend(rig.inject(Fault("kill", ("hub-2",))))
         eventually(lambda: responds(cluster, "hub-2"))
         every_hub_answers(rig, ["hub-2"])
-        eventually(lambda: "start hub-3" in alert(rig, "hub-0", "no_majority"))  # once hub-2 links
+        eventually(lambda: cluster.status("hub-2").voting)
+        assert client.issue_token(TokenRequest("meanwhile")).remark is None
+
+        others = rig.inject(Fault("kill", ("hub-2", "hub-4")))
+        eventually(lambda: "start hub-2, hub-3, hub-4" in alert(rig, "hub-0", "no_majority"))
         with client_of(cluster, "hub-0") as one, pytest.raises(NotSaved, match="in force"):
             one.revoke_token("second")
+        is_revoked("second", ["hub-0", "hub-1", "answering-0"])
+        rig.mend(others)
+        eventually(lambda: responds(cluster, "hub-2") and responds(cluster, "hub-4"))
         is_revoked("second", set(cluster.hubs) - {"hub-3"})
 
         rig.mend(down)  # as the alert says, on an empty disk

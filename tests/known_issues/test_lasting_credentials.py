@@ -5,10 +5,9 @@ from contextlib import suppress
 
 import pytest
 
-from concordance import Client, ConcordanceError
+from concordance import ConcordanceError
 from concordance.cds.used_tokens import UsedTokens
 from concordance.provision.inviting import join
-from concordance.provision.storage import read_certificate
 from tests.clusters import eventually
 from tests.known_issues.showing import known, the_fault
 from tests.provision.test_invitations import (
@@ -25,20 +24,15 @@ def only_hubs(make_cluster, count):
     return cluster
 
 
-@known("a revocation acts only on nodes")
+@known("hubs link only if they have the same secret")
 @pytest.mark.long
-def test_a_replica_whose_certificate_is_revoked_is_shut_out(make_cluster):
+def test_the_hubs_secret_is_replaced_one_hub_at_a_time(make_cluster):
     cluster = only_hubs(make_cluster, 3)
-    stolen = read_certificate(cluster.config("hub-2").tls.certificate)
-    with Client.from_profile(cluster.profile) as client:
-        client.revoke_certificate(f"{stolen.serial_number:x}")
-
-    def is_linked():
-        time.sleep(0.1)
-        return cluster.status("hub-0").replicas[2].connected
-
-    with the_fault():  # a busy machine may drop a link for a moment
-        eventually(lambda: not any(is_linked() for _ in range(100)), limit_s=3)
+    cluster.config("hub-2").secret.write_bytes(b"a secret that no thief has")
+    cluster.restart("hub-2", wait=False)
+    eventually(lambda: "another `secret`" in cluster.processes["hub-2"].log.read_text(), 120)
+    with the_fault():
+        assert cluster.status("hub-0").replicas[2].connected
 
 
 @known("before the first epoch, no node can witness its use")

@@ -24,3 +24,11 @@ def test_a_damaged_file_or_another_consortiums_leaves_the_configured_addresses(t
     for damaged in (stored[:50], stored.replace(b"new.", b"bad."), b"\xff"):
         (tmp_path / FILE_NAME).write_bytes(damaged)
         assert opened(tmp_path) == HUBS[0]
+
+
+def test_the_sample_with_other_replicas_opens():
+    sample = SAMPLE.with_name("addresses-2")
+    book = AddressBook(Consortium("sample", HUBS), sample / "authority.crt", sample)
+    assert book.consortium.hubs == (HubEntry("hub-1", "b.test:7400", "https://b.test", "1" * 64),)
+    assert [(each.name, each.is_ended) for each in book.former] == [("hub-0", True)]
+    assert list(book.hubs) == ["hub-1"]

@@ -55,6 +55,15 @@ class RollCall:
         """The highest epoch that every replica has shown as settled."""
         return min(self._settled.values())
 
+    def follow(self, replicas: Sequence[str]) -> None:
+        """The replicas are these from now on. A hub that is confirmed stays so."""
+        kept = {self._name} if self.is_confirmed else self._vouchers.intersection(replicas)
+        self._words = {
+            n: e for n, e in self._words.items() if n in replicas or n not in self._settled
+        }
+        self._settled = {name: self._settled.get(name, 0) for name in replicas}
+        self._vouchers = frozenset(kept)
+
     def hear(self, sender: str, state: State, word: Word, *, voting: bool) -> None:
         """Takes a hub's message. The caller has merged the state, if it is a replica's."""
         self._words[sender] = word

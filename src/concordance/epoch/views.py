@@ -69,6 +69,7 @@ class Setup(msgspec.Struct, frozen=True, order=True, array_like=True):
 
     replicas: tuple[str, ...]
     witnesses: Witnesses = NOBODY
+    statement: int = 0  # the number of the authority's, by which the replicas became these
 
 
 class Terms(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -181,7 +182,8 @@ class Views:
     def hear(self, sender: str, report: Report) -> None:
         """Takes another replica's report. Those of one run must come in order."""
         self.others[sender] = report
-        self._keep(terms=max(self.kept.terms, report.kept.terms))
+        if report.kept.terms.view:  # before any view, they are only what its configuration says
+            self._keep(terms=max(self.kept.terms, report.kept.terms))
         self.hear_notes(dict(report.kept.notes))
         if report.view > self.view:
             self._set(view=report.view, stage=Stage.OUTSIDE)

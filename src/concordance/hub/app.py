@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 from concordance.durable import make_folder
+from concordance.errors import ConcordanceError
 from concordance.hub import disk
 from concordance.hub.answering.answerer import Answerer
 from concordance.hub.answering.helpers import Helpers, most_helpers
@@ -38,7 +39,7 @@ from concordance.hub.http.parts import Parts
 from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.tls import HttpsCertificate
-from concordance.hub.keys import digest_of_secret, read_secret, read_signing_key
+from concordance.hub.keys import digest_of_secret, public_half, read_secret, read_signing_key
 from concordance.hub.ledger.addresses import follow_addresses, is_of_former_hub
 from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens
@@ -85,19 +86,22 @@ class Hub:
     def __init__(self, config: HubConfig) -> None:
         secret = read_secret(config)
         make_folder(config.data_dir, 0o700)
-        credentials = Credentials(config.tls, tickets.signers(config.consortium))
         addresses = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+        consortium = addresses.consortium
+        if config.is_replica and not consortium.has_replica(config.name):
+            if any(each.name == config.name for each in addresses.former):
+                raise ConcordanceError(f"{config.name} was removed for good; delete its folder")
+            consortium = config.consortium  # the statement is from before this one was added
+        credentials = Credentials(config.tls, tickets.signers(consortium, addresses.former))
         https_certificate = HttpsCertificate(*config.https_files)
         orders = StandingOrders(config.data_dir)
         signing_key = read_signing_key(config)
-        pages = OrderPages(orders, secret, config.consortium, config.name, signing_key)
+        pages = OrderPages(orders, secret, consortium, config.name, signing_key)
         pins = OrderPins(orders, secret, pages)
         tokens = Tokens(config.tokens, orders, pins.removed_cases, addresses.authority)
-        peers = Peers(
-            config.name, config.consortium, config.audit is not None, digest_of_secret(secret)
-        )
+        peers = Peers(config.name, consortium, config.audit is not None, digest_of_secret(secret))
         name_keys = NameKeys(secret, config.name, config.data_dir)
-        links = NodeLinks(config.consortium, orders, pins, name_keys)
+        links = NodeLinks(consortium, orders, pins, name_keys)
         pump = Pump()
         fanout = Fanout(links, pump)
         saved = read_replays(config.data_dir)
@@ -111,7 +115,7 @@ class Hub:
                 sum(e < config.name for e in peers.names), None, len(peers.names) + 1
             )
         peers.on_replays, peers.of_replays = drift.hear, drift.findings
-        replication = Replication(config.consortium, signing_key, config.data_dir, peers, orders)
+        replication = Replication(consortium, signing_key, config.data_dir, peers, orders)
         links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables, config.bridge_s)
@@ -182,6 +186,8 @@ class Hub:
             currency=currency,
             giving=giving,
             peers=peers,
+            viewing=viewing,
+            signing_key=public_half(signing_key),
             links=links,
             epochs=epochs,
             audit=audit,
@@ -202,6 +208,17 @@ class Hub:
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None
         returning = partial(take_back_members, epochs, links, peers, services.calibrators)
+
+        def follow_replicas() -> None:
+            present, former = addresses.consortium, addresses.former
+            if addresses.statement and present.has_replica(config.name) == config.is_replica:
+                peers.follow(present, addresses.number)
+                replication.follow(former)
+                for part in links, pages:
+                    part.follow(present, former)
+                if addresses.statement.replicas:
+                    credentials.trust(tickets.signers(present, former))
+
         contained: dict[str, Duty | None] = {
             "telling nodes of orders": links.run,
             "telling nodes of erasures": partial(
@@ -215,7 +232,10 @@ class Hub:
             "watching for dark members": suspending.run,
             "taking back members": returning if config.automatic_rescoring else None,
             "looking for older cases": partial(disown_older_cases, epochs),
-            "following hubs' addresses": partial(follow_addresses, orders, addresses, peers.admit),
+            "following hubs' addresses": partial(
+                follow_addresses, orders, addresses, peers.admit, follow_replicas
+            ),
+            "shutting out revoked hubs": partial(_shut_out_revoked, orders, links, peers),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
             "keeping helpers": helpers.run,
             "checking readiness": readiness.run,
@@ -224,10 +244,10 @@ class Hub:
             "refilling nodes' records": audit.refills.run if audit else None,
             "asking spot checks": spot_checks.run if spot_checks else None,
             "signing a certificate": enrolling.run if enrolling else None,
-            **{
-                f"dialling {n}": partial(_dial, n, addresses, credentials, peers)
-                for n in peers.names
-            },
+            "dialling replicas": partial(
+                peers.for_each,
+                partial(_dial, addresses=addresses, credentials=credentials, peers=peers),
+            ),
         }
         # The rest keep what is stored or agreed, or hold a socket. Their failure ends the hub.
         self._duties: list[Duty] = [
@@ -335,6 +355,18 @@ def _route(
     if peer.role == "hub" and (peer.name in peers.names or is_listed):
         return peers
     raise Violation("is neither a node nor a hub that links to this one")
+
+
+async def _shut_out_revoked(orders: StandingOrders, links: NodeLinks, peers: Peers) -> None:
+    """Also on the links that this hub dials, and before their hello is taken."""
+    peers.check = links.check_revocation
+    while True:
+        for channel in list(peers.channels.values()):
+            try:
+                links.check_revocation(channel.peer)
+            except Violation as violation:
+                channel.close(str(violation))
+        await orders.changes.next()
 
 
 async def _follow_certificates(credentials: Credentials, https: HttpsCertificate) -> None:

@@ -7,22 +7,32 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from concordance.errors import ConcordanceError
 from concordance.hub.config import HubConfig
+from concordance.wire.addresses import AddressBook
 
 _SHORTEST_SECRET_BYTES = 16
 
 
+def public_half(key: Ed25519PrivateKey | None) -> str:
+    """As `[consortium]` lists it."""
+    return key.public_key().public_bytes_raw().hex() if key else ""
+
+
 def read_signing_key(config: HubConfig) -> Ed25519PrivateKey | None:
-    """A replica's key. Refuses one that `[consortium]` doesn't list under its name."""
+    """A replica's key. Refuses one that is not listed under its name, or has ended."""
     if (path := config.signing_key) is None:
         return None
     try:
         key = load_pem_private_key(path.read_bytes(), password=None)
     except (ValueError, TypeError) as error:
         raise ConcordanceError(f"{path} is not an unencrypted PEM key") from error
-    listed = {hub.name: hub.signing_key for hub in config.consortium.hubs}.get(config.name)
-    if listed is None:
+    book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+    keys = *config.consortium.keys, *book.consortium.keys, *book.former
+    listed = {each.key: each.is_ended for each in keys if each.name == config.name}
+    if not config.is_replica:
         raise ConcordanceError(f"[consortium] lists no hub named {config.name}")
-    if isinstance(key, Ed25519PrivateKey) and key.public_key().public_bytes_raw().hex() == listed:
+    if isinstance(key, Ed25519PrivateKey) and public_half(key) in listed:
+        if listed[public_half(key)]:
+            raise ConcordanceError(f"the authority has ended the key in {path}")
         return key
     raise ConcordanceError(
         f"{path} is not the signing key that [consortium] lists for {config.name}"

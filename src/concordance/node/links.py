@@ -23,10 +23,10 @@ from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
 from concordance.reading.questions import READER, REFERENCE
-from concordance.wire.activation import Activation, verify
+from concordance.wire.activation import Activation, is_of_ended_key, verify
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import TICK_S, WITH_HUB, Channel
-from concordance.wire.consortium import Consortium
+from concordance.wire.consortium import Consortium, SigningKey
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     CALIBRATION,
@@ -94,8 +94,9 @@ class HubLinks:
         recorder: Recorder | None = None,
         deposits: DepositBox | None = None,
         giver: Giver | None = None,  # if the hospital gives counts
+        former: tuple[SigningKey, ...] = (),
     ) -> None:
-        self._consortium = consortium
+        self._consortium, self._former = consortium, former
         self._addresses = addresses
         self._versions = versions
         self.intake = Intake(consider, handle, recorder)
@@ -107,8 +108,9 @@ class HubLinks:
         self._memory = memory or Memory(consortium.id)
         self._catalogues = Catalogues(versions.find, self._tell_standing)
         pinned = self._memory.pinned
-        self._pin = Pin(len(consortium.hubs), pinned.activation, pinned.mark)
+        self._pin = Pin(len(self._consortium.hubs), pinned.activation, pinned.mark)
         self._may_pin = self._pin.number  # the highest epoch for which the disk was waited for
+        self._doubters: set[str] = set()  # replicas that vouch for less than a pin of an ended key
         self._links: dict[Channel, _Link] = {}
         self._announcements = 0  # from all hubs
         self._deposits, self._giver = deposits, giver
@@ -180,7 +182,8 @@ class HubLinks:
             if type(message) is NumberedTexts:
                 self._links[channel].texts = message.texts
             elif type(message) is Announcement:
-                if self._is_cleared(message.clearances):
+                self._follow_addresses(link, message.addresses)
+                if self._is_cleared(message.clearances) or self._is_forged(channel, message):
                     return
                 if self._waits_for_disk(message.activation):
                     link.held = batch[at:]
@@ -299,9 +302,49 @@ class HubLinks:
         self.close_all("was told to forget the hubs' orders")
         return True
 
+    def _follow_addresses(self, link: _Link, addresses: str) -> None:
+        if addresses not in ("", link.addresses):
+            link.addresses = addresses
+            self._addresses.take(addresses)
+            self._consortium, self._former = self._addresses.consortium, self._addresses.former
+            self._pin.follow({hub.name for hub in self._consortium.hubs})
+
+    def _is_forged(self, channel: Channel, told: Announcement) -> bool:
+        """Deals with activations of ended keys. True if it has closed the links.
+
+        One that is announced counts only if it is pinned. One that is pinned gives way to the same
+        under a sound key, or once a majority have vouched for another.
+        """
+        if not (former := self._former):
+            return False
+        own = self._pin.activation
+        is_same = bool(own and told.activation and own.digest == told.activation.digest)
+        if is_of_ended_key(told.activation, former):
+            told.activation, told.vouches = own if is_same else None, told.vouches and is_same
+        elif is_of_ended_key(own, former) and told.activation and own:
+            if not verify(told.activation, self._consortium, former):
+                return False
+            if is_same:
+                self._pin.activation = told.activation
+                self._memory.replace_pin(told.activation)
+                self._tell_standing()
+            elif told.vouches and told.activation.number <= own.number:
+                self._doubters.add(channel.peer.name)
+        replicas = [hub.name for hub in self._consortium.hubs]
+        if 2 * len(self._doubters.intersection(replicas)) <= len(replicas):
+            return False
+        if is_forged := is_of_ended_key(self._pin.activation, former):
+            self._memory.replace_pin(None)
+            self._pin, self._may_pin = Pin(len(replicas), None, self._memory.pinned.mark), 0
+            self.close_all("dropped a pin that a stolen key had signed")
+        self._doubters.clear()
+        return is_forged
+
     def _waits_for_disk(self, activation: Activation | None) -> bool:
         """An activation is stored before it is pinned, since any reply in its epoch echoes it."""
-        if activation is not None and not verify(activation, self._consortium):
+        if activation is self._pin.activation:
+            return False
+        if activation and not verify(activation, self._consortium, self._former):
             raise Violation("announced an activation that this consortium did not sign")
         if activation is None or activation.number <= self._may_pin:
             return False
@@ -330,9 +373,6 @@ class HubLinks:
 
     def _take_announcement(self, channel: Channel, announcement: Announcement) -> None:
         activation = announcement.activation
-        if announcement.addresses not in ("", self._links[channel].addresses):
-            self._links[channel].addresses = announcement.addresses
-            self._addresses.take(announcement.addresses)
         self._announcements += 1
         before = self.standing()
         name = channel.peer.name

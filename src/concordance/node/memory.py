@@ -76,6 +76,10 @@ class Memory:
         mark = max(mark, self.pinned.mark)
         self._pin(msgspec.structs.replace(self.pinned, activation=activation, mark=mark))
 
+    def replace_pin(self, activation: Activation | None) -> None:
+        """For one whose signer's key has ended."""
+        self._pin(msgspec.structs.replace(self.pinned, activation=activation))
+
     def take_notes(self, notes: Mapping[str, bytes]) -> None:
         """Keeps the highest for each replica."""
         own = self.pinned.notes

@@ -5,6 +5,8 @@ forgotten something. Whatever hubs rely on it to remember is on a majority of re
 once a majority have vouched for their highest, it is again at least where it was: it is confirmed.
 """
 
+from collections.abc import Set
+
 from concordance.wire.activation import Activation
 from concordance.wire.messages import OrdersPin
 
@@ -28,6 +30,11 @@ class Pin:
         self._orders_mark = max(self._orders_mark, orders_mark)
         if vouches:
             self._vouchers |= {hub}
+
+    def follow(self, replicas: Set[str]) -> None:
+        """The replicas are these from now on. A node that is confirmed stays so."""
+        if not self.confirmed:
+            self._vouchers, self._majority = self._vouchers & replicas, len(replicas) // 2 + 1
 
     def show_orders(self, probe: int) -> OrdersPin:
         """The message that answers a hub's probe with the highest mark seen."""

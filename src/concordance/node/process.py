@@ -89,7 +89,7 @@ class Node:
         kept = Memory(config.consortium.id, config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
         giver = Giver(config, self._recorder, self.table_for) if config.gives_counts else None
-        links = HubLinks(config.consortium, book, *parts, self._deposits, giver)
+        links = HubLinks(book.consortium, book, *parts, self._deposits, giver, book.former)
         links.intake.has_room_for = lambda each, share: self._workers_for(each).has_room_for(share)
         links.intake.at_once_for = self.at_once_for
         links.intake.forms_habits = type(self) is Node and watch_sessions()

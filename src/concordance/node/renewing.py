@@ -104,7 +104,7 @@ async def spend(
     pending = [each.with_name(f"next-{certificates.key_digest(spent)}.key") for each in places]
     key = await asyncio.to_thread(_kept_key, pending)
     application = Application(certificates.pem(certificates.new_request(config.name, key)))
-    replicas = (config.routed(book.hubs[hub.name]) for hub in config.consortium.hubs)
+    replicas = (config.routed(book.hubs[hub.name]) for hub in book.consortium.hubs)
     verdict = await _apply(replicas, credentials, application, config.proxy)
     await asyncio.to_thread(_store, places, verdict.certificate + certificates.key_pem(key))
     for each in pending:

@@ -37,11 +37,13 @@ def witnessed(
     config: NodeConfig, tell: Callable[[str], None], *, needs_majority: bool = False
 ) -> Iterator[None]:
     """Has the block refuse a file of exclusions that lacks a saved list, and saves any change."""
-    kept, majority = ExclusionsFile.of(config), len(config.consortium.hubs) // 2 + 1
+    book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+    kept, count = ExclusionsFile.of(config), len(book.consortium.hubs)
+    majority = count // 2 + 1
     has_witnesses = config.data_dir / _HAS_WITNESSES
 
     def compare(mark: int) -> int:
-        replies = asyncio.run(_ask_replicas(config, mark))
+        replies = asyncio.run(_ask_replicas(config, book, mark))
         kept.hear({each for marks in replies for each in marks})
         if len(replies) >= majority and not has_witnesses.exists():
             write_durably(has_witnesses, b"")
@@ -51,7 +53,7 @@ def witnessed(
         replied = compare(before := kept.mark_to_show())
     if needs_majority and replied < majority and has_witnesses.exists():
         raise ConcordanceError(
-            f"only {replied} of {len(config.consortium.hubs)} replicas replied, so nothing shows "
+            f"only {replied} of {count} replicas replied, so nothing shows "
             "that this node has lost no exclusions, and nothing was done. Try again when the hubs "
             "are back. If you know that the node was not restored, pass --offline"
         )
@@ -59,7 +61,7 @@ def witnessed(
     if has_changed := (mark := kept.mark_to_show()) != before:
         replied = compare(mark)
     if replied < majority:
-        reached = f"{replied} of {len(config.consortium.hubs)} replicas replied"
+        reached = f"{replied} of {count} replicas replied"
         tell(
             f"The exclusions are NOT SAVED yet, as {reached}. They will be once the node runs and "
             "links to the hubs. If you restore it before that, give it these lists again."
@@ -70,9 +72,8 @@ def witnessed(
         tell("The exclusions are saved: the hubs would notice if a restore lost them.")
 
 
-async def _ask_replicas(config: NodeConfig, mark: int) -> list[tuple[int, ...]]:
+async def _ask_replicas(config: NodeConfig, book: AddressBook, mark: int) -> list[tuple[int, ...]]:
     """The marks of each that replied."""
-    book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
     credentials = Credentials(Newest(config).files())
     credentials.client.set_alpn_protocols([APPLYING])  # so a running node keeps its link
 
@@ -87,7 +88,7 @@ async def _ask_replicas(config: NodeConfig, mark: int) -> list[tuple[int, ...]]:
                     channel.close("is no longer awaited")
         return showing.kept
 
-    replicas = (config.routed(book.hubs[hub.name]) for hub in config.consortium.hubs)
+    replicas = map(config.routed, book.consortium.hubs)
     return [each for each in await asyncio.gather(*map(ask, replicas)) if each is not None]
 
 

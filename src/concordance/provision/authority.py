@@ -23,7 +23,6 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
 from msgspec import Struct, json
-from msgspec.structs import replace
 
 from concordance.client.profile import check_url
 from concordance.durable import make_folder, sync_path
@@ -33,7 +32,7 @@ from concordance.provision.plan import check_name
 from concordance.provision.storage import read_certificate, read_key, write_file, write_settings
 from concordance.wire import authority_word, certificates, tickets
 from concordance.wire.addresses import FILE_NAME, AddressBook, Addresses, Place, sign_addresses
-from concordance.wire.consortium import Consortium
+from concordance.wire.consortium import Consortium, SigningKey
 from concordance.wire.tls import TlsFiles
 
 KIT_FILES = TlsFiles(Path("authority.crt"), Path("tls.crt"), Path("tls.key"))
@@ -41,6 +40,7 @@ _MIN_RSA_BITS = 2048
 _MOST_LEAD_S = 60  # of an invitation's start, in case an earlier one's clock was wrong
 
 Tell = Callable[[Addresses], object]  # has the replicas save a statement, or raises
+Keys = tuple[tuple[SigningKey, ...], tuple[SigningKey, ...]]  # the present ones, and the former
 _TOKEN_S = 4 * 3_600  # enough for a slow calibration
 
 
@@ -170,20 +170,23 @@ class Authority:
         finally:
             os.close(descriptor)
 
-    def readdress(self, places: Iterable[Place], tell: Tell | None = None) -> Addresses:
+    def readdress(
+        self, places: Iterable[Place], tell: Tell | None = None, keys: Keys | None = None
+    ) -> Addresses:
         """Sign a new statement of the hubs' addresses, and record it once `tell` has returned.
 
-        So a change that was refused is no part of the next one.
+        So a change that was refused is no part of the next one. Without `keys`, they stay.
         """
         # The clock keeps numbers rising after a restore of both the hubs and this folder.
         number = max(self.book.number + 1, int(time.time() * 1e6))
-        addresses = sign_addresses(self.consortium, number, places, self._read_key())
+        last = self.book.statement
+        keys = keys or ((last.replicas, last.former) if last else ((), ()))
+        addresses = sign_addresses(self.consortium, number, places, self._read_key(), *keys)
         if tell:
             tell(addresses)
         write_file(self._folder / FILE_NAME, json.encode(addresses))
         self.book = AddressBook(self.consortium, self.certificate_path, self._folder)
-        replicas = tuple(self.book.hubs[hub.name] for hub in self.consortium.hubs)
-        self.consortium = replace(self.consortium, hubs=replicas)
+        self.consortium = self.book.consortium
         write_settings(self._folder / "consortium.toml", _Facts(1, self.consortium))
         return addresses
 

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from concordance.client.profile import Profile
 from concordance.errors import ConcordanceError
 from concordance.hub.config import AuditConfig, HubConfig, TokenEntry
+from concordance.hub.keys import public_half
 from concordance.hub.ledger.callers.tokens import hash_token, new_token
 from concordance.provision.authority import KIT_FILES, Authority
 from concordance.provision.plan import HubPlan
@@ -25,7 +26,7 @@ SECRET = Path("secret")
 DATA = Path("data")
 AUDIT = DATA / "audit"
 MAX_HUBS = 9
-_SIGNING_KEY = Path("signing.key")
+SIGNING_KEY = Path("signing.key")
 _KEEP_REPLIES_DAYS = 7
 
 
@@ -55,7 +56,7 @@ def _found(directory: Path, hubs: Sequence[HubPlan], days: int) -> Authority:
     for hub in hubs:
         kit = authority.kit(hub.name)
         write_hub_keys(authority, hub.name, secret, days)
-        write_file(kit / _SIGNING_KEY, certificates.key_pem(signing_keys[hub.name]), private=True)
+        write_file(kit / SIGNING_KEY, certificates.key_pem(signing_keys[hub.name]), private=True)
         write_settings(kit / HUB_CONFIG, _config(hub, authority.consortium, tokens))
     return authority
 
@@ -85,7 +86,7 @@ def _check(directory: Path, hubs: Sequence[HubPlan]) -> None:
 
 
 def _entry(hub: HubPlan, key: Ed25519PrivateKey) -> HubEntry:
-    return HubEntry(hub.name, hub.link_address, hub.url, key.public_key().public_bytes_raw().hex())
+    return HubEntry(hub.name, hub.link_address, hub.url, public_half(key))
 
 
 def _write_profile(authority: Authority) -> tuple[TokenEntry, ...]:
@@ -105,7 +106,7 @@ def _config(hub: HubPlan, consortium: Consortium, tokens: tuple[TokenEntry, ...]
         data_dir=DATA,
         link_listen=hub.link_listen,
         http_listen=hub.http_listen,
-        signing_key=_SIGNING_KEY,
+        signing_key=SIGNING_KEY,
         secret=SECRET,
         tls=KIT_FILES,
         consortium=consortium,

@@ -117,7 +117,7 @@ def _spend(
         if all(book.hubs.get(hub.name) == hub for hub in invitation.consortium.hubs):
             raise
     config = replace(config, consortium=invitation.consortium)
-    book.hubs = {hub.name: hub for hub in config.consortium.hubs}
+    book.consortium, book.hubs = config.consortium, {e.name: e for e in config.consortium.hubs}
     verdict = asyncio.run(renewing.spend(ticket, [config.tls.key], config, book))
     (config.data_dir / FILE_NAME).unlink(missing_ok=True)  # it is outdated, and hubs send it again
     return config, verdict

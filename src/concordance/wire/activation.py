@@ -1,10 +1,11 @@
 """A hub's signed statement that an epoch is saved, and that older ones must no longer be served."""
 
-import msgspec
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from collections.abc import Iterable, Sequence
 
-from concordance.wire.consortium import Consortium
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from concordance.wire.consortium import Consortium, SigningKey, is_signed
 
 _PURPOSE = "concordance activation 1"
 
@@ -27,18 +28,25 @@ def sign(
     return Activation(consortium_id, number, digest, signer, signature)
 
 
-def verify(activation: Activation, consortium: Consortium) -> bool:
+def verify(
+    activation: Activation, consortium: Consortium, former: Sequence[SigningKey] = ()
+) -> bool:
     """Whether one of this consortium's hubs signed it. Safe on anything that a node sends."""
-    hub = next((hub for hub in consortium.hubs if hub.name == activation.signer), None)
-    if hub is None or activation.consortium != consortium.id or not 0 < activation.number < 2**63:
+    keys = (each for each in (*consortium.keys, *former) if not each.is_ended)
+    return activation.consortium == consortium.id and _is_signed(activation, keys)
+
+
+def is_of_ended_key(activation: Activation | None, former: Sequence[SigningKey]) -> bool:
+    """Whether it counts only if a replica signs it again. Whoever shows it may not know that."""
+    return activation is not None and _is_signed(activation, (e for e in former if e.is_ended))
+
+
+def _is_signed(activation: Activation, keys: Iterable[SigningKey]) -> bool:
+    if not 0 < activation.number < 2**63:
         return False
-    statement = _statement(consortium.id, activation.number, activation.digest, hub.name)
-    key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(hub.signing_key))
-    try:
-        key.verify(activation.signature, statement)
-    except InvalidSignature:
-        return False
-    return True
+    fields = activation.consortium, activation.number, activation.digest, activation.signer
+    own = (each for each in keys if each.name == activation.signer)
+    return is_signed(_statement(*fields), activation.signature, own)
 
 
 def _statement(consortium_id: str, number: int, digest: bytes, signer: str) -> bytes:

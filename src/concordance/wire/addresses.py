@@ -1,8 +1,9 @@
-"""Where the hubs are now, after any moves, and which answering-only hubs there are.
+"""Where the hubs are now, after any moves, and which of them are replicas.
 
 The authority signs each change, so that no token, hub or node can send anyone to another address.
 Every process keeps the newest statement on its disk. It overrides the configured addresses of the
-replicas that it names. Any other hub that it names is an answering-only hub.
+replicas that it names. Once the replicas or their keys have changed, it also lists those, in place
+of the configured ones. Any other hub that it names is an answering-only hub.
 """
 
 import asyncio
@@ -18,17 +19,19 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
 
 from concordance.durable import make_folder, write_durably
 from concordance.errors import ConcordanceError
 from concordance.wire.authority_word import AuthorityKey
-from concordance.wire.consortium import Address, Consortium, HubEntry
+from concordance.wire.consortium import Address, Consortium, HubEntry, SigningKey
 
 log = logging.getLogger(__name__)
 
 FILE_NAME = "addresses.json"
 _PURPOSE = "concordance addresses 1"
 _SCHEME = ec.ECDSA(hashes.SHA256())
+_NOWHERE = HubEntry("", "removed.invalid:1", "https://removed.invalid", "")
 
 
 class BadAddresses(ConcordanceError):
@@ -46,7 +49,7 @@ class Place(msgspec.Struct, frozen=True):
 class Addresses(msgspec.Struct, frozen=True, omit_defaults=True):
     """All that differs from the configuration. Of two, the one with the higher number stands."""
 
-    format: Literal[1]
+    format: Literal[1, 2]  # 2 if it has `replicas`
     number: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)]
     hubs: tuple[Place, ...]
     signature: bytes
@@ -55,14 +58,23 @@ class Addresses(msgspec.Struct, frozen=True, omit_defaults=True):
     # Likewise: a hub that is added with a new kit, and the Unix time before which none of its
     # certificates starts.
     added: tuple[str, Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]] | None = None
+    replicas: tuple[SigningKey, ...] = ()
+    former: tuple[SigningKey, ...] = ()  # what they signed may still be in use
 
 
 def sign_addresses(
-    consortium: Consortium, number: int, places: Iterable[Place], key: ec.EllipticCurvePrivateKey
+    consortium: Consortium,
+    number: int,
+    places: Iterable[Place],
+    key: ec.EllipticCurvePrivateKey,
+    replicas: tuple[SigningKey, ...] = (),
+    former: tuple[SigningKey, ...] = (),
 ) -> Addresses:
     """State that these hubs are at these addresses. `key` is the authority's."""
-    hubs = tuple(places)
-    return Addresses(1, number, hubs, key.sign(_statement(consortium, number, hubs), _SCHEME))
+    draft = Addresses(
+        2 if replicas else 1, number, tuple(places), b"", None, None, replicas, former
+    )
+    return replace(draft, signature=key.sign(_statement(consortium, draft), _SCHEME))
 
 
 class AddressBook:
@@ -74,6 +86,8 @@ class AddressBook:
         self._path = folder / FILE_NAME
         self._storing = threading.Lock()
         self.statement: Addresses | None = None
+        self.consortium = consortium  # with the present replicas
+        self.former: tuple[SigningKey, ...] = ()
         self.changed = asyncio.Event()  # for its one reader to clear
         self.hubs: dict[str, HubEntry] = {hub.name: hub for hub in consortium.hubs}
         try:
@@ -101,7 +115,7 @@ class AddressBook:
     @property
     def answering(self) -> list[str]:
         """The names of the answering-only hubs."""
-        return sorted(self.hubs.keys() - {hub.name for hub in self._consortium.hubs})
+        return sorted(self.hubs.keys() - {hub.name for hub in self.consortium.hubs})
 
     def verified(self, encoded: bytes | str) -> Addresses:
         """Decode a statement, or raise `BadAddresses`."""
@@ -110,8 +124,7 @@ class AddressBook:
             key = x509.load_pem_x509_certificate(self._authority.read_bytes()).public_key()
             if not isinstance(key, ec.EllipticCurvePublicKey):
                 raise InvalidSignature
-            statement = _statement(self._consortium, addresses.number, addresses.hubs)
-            key.verify(addresses.signature, statement, _SCHEME)
+            key.verify(addresses.signature, _statement(self._consortium, addresses), _SCHEME)
         except (msgspec.DecodeError, ValueError, OSError) as error:
             raise BadAddresses(f"the addresses can't be checked: {error}") from error
         except InvalidSignature:
@@ -144,18 +157,25 @@ class AddressBook:
             log.warning("the hubs' addresses were not stored: %s", error)
 
     def _adopt(self, addresses: Addresses) -> None:
-        self.statement = addresses
-        for name in set(self.answering) - {place.name for place in addresses.hubs}:
+        self.statement, self.former = addresses, addresses.former
+        keys = {each.name: each.key for each in addresses.replicas or self.consortium.keys}
+        for name in self.hubs.keys() - keys.keys() - {place.name for place in addresses.hubs}:
             log.info("%s is no longer a hub", name)
             del self.hubs[name]
         for place in addresses.hubs:
             known = self.hubs.get(place.name)
             if known and known.link_address != place.link_address:
                 log.info("%s has moved to %s", place.name, place.link_address)
-            signing_key = known.signing_key if known else ""
-            self.hubs[place.name] = HubEntry(place.name, place.link_address, place.url, signing_key)
+            self.hubs[place.name] = HubEntry(place.name, place.link_address, place.url, "")
+        for name, key in keys.items():
+            # A configuration that is newer than the statement lacks those that were removed since.
+            self.hubs[name] = replace(self.hubs.get(name, _NOWHERE), name=name, signing_key=key)
+        self.consortium = replace(self.consortium, hubs=tuple(map(self.hubs.__getitem__, keys)))
         self.changed.set()
 
 
-def _statement(consortium: Consortium, number: int, hubs: tuple[Place, ...]) -> bytes:
-    return msgspec.msgpack.encode((_PURPOSE, consortium.id, number, hubs))
+def _statement(consortium: Consortium, addresses: Addresses) -> bytes:
+    keys = (addresses.replicas, addresses.former) if addresses.replicas or addresses.former else ()
+    return msgspec.msgpack.encode(
+        (_PURPOSE, consortium.id, addresses.number, addresses.hubs, *keys)
+    )

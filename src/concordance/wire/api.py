@@ -646,6 +646,7 @@ class Status(Struct, kw_only=True):
     live_coverage: LiveCoverage | None = None  # None: no sampled answer is confirmed
     to_do: list[str] = []  # the steps that are left after an upgrade
     answering_only: bool = False  # such a hub never votes
+    signing_key: str = ""  # the public half of the one that this replica uses
     answering_hubs: list[ReplicaStatus] = []  # at a replica: the answering-only hubs
     revocations: list[str] | None = None  # of certificates and keys, in hexadecimal
     stored_epoch: int | None = None  # the newest on its disk, which after a restore may not serve

@@ -11,7 +11,7 @@ Replicas sign with the keys that the configuration already lists, and the author
 the operator. Only hubs trust those signatures, and only for nodes.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -21,7 +21,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from concordance.errors import ConcordanceError
 from concordance.wire import certificates
 from concordance.wire.channel import Terms
-from concordance.wire.consortium import Consortium
+from concordance.wire.consortium import Consortium, SigningKey
 from concordance.wire.messages import Heartbeat, Message
 
 ROLE = "ticket"  # an invitation's
@@ -69,11 +69,16 @@ def is_renewable(start_s: float, end_s: float) -> bool:
     return end_s - start_s >= DAYS * 86_400
 
 
-def signers(consortium: Consortium) -> Iterator[x509.Certificate]:
-    """The replicas, in the form in which TLS can trust them for nodes."""
-    for hub in consortium.hubs:
+def signers(
+    consortium: Consortium, former: Iterable[SigningKey] = ()
+) -> Iterator[x509.Certificate]:
+    """The replicas, in the form in which TLS can trust them for nodes.
+
+    An ended key is among them. Hubs take only those of its certificates that they already knew.
+    """
+    for hub in (*consortium.keys, *former):
         try:
-            key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(hub.signing_key))
+            key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(hub.key))
         except ValueError:
             raise ConcordanceError(f"[consortium] has a bad signing key for {hub.name}") from None
         yield certificates.new_anchor(hub.name, key)

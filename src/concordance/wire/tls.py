@@ -4,7 +4,7 @@ import hashlib
 import logging
 import ssl
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +44,8 @@ class Identity:
     valid_from_s: int = 0
     invitation: int | None = None  # the serial number of the one that it descends from
     is_applying: bool = False  # the link is not for questions: see tickets.py
+    # If a replica signed it: what was signed, and the signature.
+    by_replica: tuple[bytes, bytes] | None = field(default=None, repr=False)
 
 
 def key_number(key: PublicKeyTypes) -> int:
@@ -57,15 +59,21 @@ def identify(certificate: dict[str, Any], link: ssl.SSLObject | None = None) -> 
     encoded = link and link.getpeercert(True)
     # The first of each kind counts, since only the first unit is bound by a replica's constraints.
     subject = dict(pair for part in reversed(certificate["subject"]) for pair in part)
+    issuer = dict(pair for part in reversed(certificate.get("issuer", ())) for pair in part)
+    parsed = x509.load_der_x509_certificate(encoded) if encoded else None
+    is_by_replica = issuer.get("organizationalUnitName") != "authority"
     return Identity(
         name=subject.get("commonName", ""),
         role=subject.get("organizationalUnitName", ""),
         serial=int(certificate["serialNumber"], 16),
         expires_s=int(ssl.cert_time_to_seconds(certificate["notAfter"])),
         valid_from_s=int(ssl.cert_time_to_seconds(certificate["notBefore"])),
-        key=key_number(x509.load_der_x509_certificate(encoded).public_key()) if encoded else None,
+        key=key_number(parsed.public_key()) if parsed else None,
         invitation=int(subject["serialNumber"], 16) if "serialNumber" in subject else None,
         is_applying=link is not None and link.selected_alpn_protocol() == APPLYING,
+        by_replica=(parsed.tbs_certificate_bytes, parsed.signature)
+        if parsed and is_by_replica
+        else None,
     )
 
 
@@ -79,7 +87,7 @@ class Credentials:
 
     def __init__(self, files: TlsFiles, signers: Iterable[x509.Certificate] = ()) -> None:
         """Those who dial this process may also be vouched for by `signers`."""
-        self._signers = b"".join(each.public_bytes(Encoding.DER) for each in signers)
+        self.trust(signers)
         self._files = files
         self._problem: str | None = None
         try:
@@ -88,6 +96,11 @@ class Credentials:
             raise ConcordanceError(
                 f"cannot load {files.certificate} with {files.key} and {files.authority}: {error}"
             ) from error
+
+    def trust(self, signers: Iterable[x509.Certificate]) -> None:
+        """Takes these in place of the earlier signers, at the next `refresh`."""
+        self._signers = b"".join(each.public_bytes(Encoding.DER) for each in signers)
+        self._stamp: object = None
 
     def refresh(self, files: TlsFiles | None = None) -> bool:
         """Take up changed or other files, and say whether there were any."""

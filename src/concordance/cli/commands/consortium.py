@@ -156,11 +156,14 @@ def add(
             metavar="FILE", help="The hub.toml to take settings from. [default: the first kit's]"
         ),
     ] = None,
+    replica: Annotated[
+        bool, typer.Option("--replica", help="It also stores and votes, and doesn't only answer.")
+    ] = False,
     days: Days = 365,
     caller: Callers = None,
     profile: ProfileOption = None,
 ) -> None:
-    """Add a hub that only answers questions. The replicas and nodes link to it by themselves."""
+    """Add a hub. The replicas and nodes link to it by themselves."""
     from concordance.provision.authority import Authority
     from concordance.provision.moving import add_hub
     from concordance.provision.plan import parse_hub
@@ -168,7 +171,8 @@ def add(
     authority, plan = Authority(directory), parse_hub(hub)
 
     def sign_in(client: "Client", tell: "Tell") -> None:
-        add_hub(authority, plan, days, like, {each.name for each in client.tokens()}, tell)
+        tokens = {each.name for each in client.tokens()}
+        add_hub(authority, plan, days, like, tokens, tell, as_replica=replica)
 
     added = _change(authority, sign_in, caller, profile)
     say(f"Copy {authority.kit(plan.name)} to its host, and run `concordance hub run hub.toml`.")
@@ -186,19 +190,25 @@ def remove(
     force: Annotated[
         bool, typer.Option("--force", help="Even if no replica has its last audit summaries.")
     ] = False,
+    stolen: Annotated[
+        bool, typer.Option("--stolen", help="Also trust its signing key no more. Implies --force.")
+    ] = False,
     profile: ProfileOption = None,
 ) -> None:
-    """Remove an answering-only hub for good. No replica or node links to it again."""
+    """Remove a hub for good. No replica or node links to it again."""
     from concordance.provision.authority import Authority
     from concordance.provision.moving import may_hold_summaries, remove_hub, require_summaries
+    from concordance.provision.revoking import give
 
     authority = Authority(directory)
 
     def change(client: "Client", tell: "Tell") -> None:
-        if not force:
+        if stolen and authority.role(name) == "hub":  # at once, since it could stop any vote
+            give(client, authority.issued(name), None)
+        if not (force or stolen):
             require_summaries(authority, client, name)
-        may_hold = force and may_hold_summaries(client, name)
-        remove_hub(authority, name, tell)
+        may_hold = (force or stolen) and may_hold_summaries(client, name)
+        remove_hub(authority, name, tell, is_stolen=stolen)
         if may_hold:
             warn(
                 f"warning: no replica is level with {name}, so the summaries of its last answers "
@@ -206,9 +216,35 @@ def remove(
                 "there, and `concordance hub restore` of that file on one stopped replica."
             )
 
-    removed = _change(authority, change, caller, profile)
+    is_shunned = stolen or authority.book.consortium.has_replica(name)
+    removed = _change(authority, change, caller, profile, name if is_shunned else "")
     say(f"Stop {name}, and delete {authority.kit(name)} and its copy, which hold the hubs' secret.")
     say_orders([removed])
+
+
+@hub_app.command()
+def rekey(
+    directory: Directory,
+    name: str,
+    end_old: Annotated[
+        bool, typer.Option("--end-old", help="Once it runs with the new key, end its earlier ones.")
+    ] = False,
+    profile: ProfileOption = None,
+) -> None:
+    """Give a replica a new signing key. Hospitals keep the certificates that the old one signed."""
+    from concordance.provision.authority import Authority
+    from concordance.provision.founding import SIGNING_KEY
+    from concordance.provision.moving import begin_key, end_keys
+
+    authority = Authority(directory)
+    if end_old:
+        done = _change(authority, lambda c, tell: end_keys(authority, c, name, tell), None, profile)
+        say(f"The earlier signing keys of {name} have ended.")
+    else:
+        done = _change(authority, lambda _, tell: begin_key(authority, name, tell), None, profile)
+        say(f"Copy {authority.kit(name) / SIGNING_KEY} over the old one, and restart {name}.")
+        say("Then run this again with --end-old.")
+    say_orders([done])
 
 
 def _change(
@@ -216,8 +252,12 @@ def _change(
     change: Callable[["Client", "Tell"], object],
     callers: list[Path] | None,
     profile: Path | None,
+    without: str = "",
 ) -> "Done":
-    """Makes a change to the hubs through the replicas, and then updates the profiles."""
+    """Makes a change to the hubs through the replicas, and then updates the profiles.
+
+    The hub that is named by `without` is sent nothing, and so sees no token.
+    """
     from msgspec.structs import replace
 
     from concordance.client.blocking import Client
@@ -231,7 +271,10 @@ def _change(
         read_profile(path)  # a wrong one must stop this before anything is signed
     replies: list[Done] = []
     with authority.changing_hubs():
-        with Client.from_profile(profile or next(iter(own), None)) as client:
+        given = read_profile(profile or next(iter(own), None))
+        shunned = [hub.url for hub in authority.book.hubs.values() if hub.name == without]
+        urls = [url for url in given.hubs if url not in shunned] or given.hubs
+        with Client(replace(given, hubs=urls)) as client:
             follow_hubs(authority, client)
             known = authority.book.number
 

@@ -197,8 +197,7 @@ class SummaryExchange:
             tasks.create_task(self._echo(pack))
             tasks.create_task(self._expire())
             tasks.create_task(self._fetcher.run())
-            for peer in self._peers.names:
-                tasks.create_task(self._supply(peer))
+            tasks.create_task(self._peers.for_each(self._supply))
             while True:
                 await asyncio.sleep(1)
                 self._counts_by_second.append(self._store.counts)

@@ -8,6 +8,7 @@ A replica votes only once its inventory equals every other's, so all must prune 
 
 import asyncio
 import logging
+from collections.abc import Iterable
 
 from concordance.epoch.protocol import Replica
 from concordance.epoch.state import named_in
@@ -32,6 +33,10 @@ class Mirror:
         self._archive = archive
         self._changes = changes
 
+    def follow_replicas(self, others: Iterable[str]) -> None:
+        """The other replicas are these from now on."""
+        self._inventories = {name: self._inventories.get(name) for name in others}
+
     def note_inventory(self, peer: str, inventory: bytes) -> None:
         """Remembers the checksum of blobs that a replica last sent."""
         self._inventories[peer] = inventory
@@ -43,7 +48,7 @@ class Mirror:
 
     def task(self, peer: str) -> object:
         """Names what is left to copy from a replica, or is None."""
-        theirs = self._inventories[peer]
+        theirs = self._inventories.get(peer)
         now = theirs, self._blobs.losses
         is_done = theirs in (None, self._blobs.inventory) or now == self._copied.get(peer)
         return None if is_done else now

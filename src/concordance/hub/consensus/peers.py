@@ -6,10 +6,11 @@ nobody's `names`, so it counts towards no majority.
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
 
 from concordance.hub.refusal import HubRefusal
+from concordance.hub.waiting import Changes
 from concordance.wire.channel import BETWEEN_HUBS, OTHER_RELEASE, Channel
 from concordance.wire.consortium import Consortium
 from concordance.wire.frames import Violation
@@ -30,6 +31,7 @@ from concordance.wire.messages import (
     Unreached,
     ViewReport,
 )
+from concordance.wire.tls import Identity
 
 log = logging.getLogger(__name__)
 
@@ -52,10 +54,11 @@ class Peers:
     ) -> None:
         self.own_name = own_name
         self.is_replica = consortium.has_replica(own_name)
-        self.names = sorted(hub.name for hub in consortium.hubs if hub.name != own_name)
-        self.majority = len(consortium.hubs) // 2 + 1
-        self.answering: list[str] = []  # the answering-only hubs that may link to this one
         self.channels: dict[str, Channel] = {}
+        self.changes = Changes()  # of the replicas
+        self.names: list[str] = []
+        self.follow(consortium, 0)
+        self.answering: list[str] = []  # the answering-only hubs that may link to this one
         # Each sender with its message, or with None when its link has just opened.
         self.epoch_messages: asyncio.Queue[tuple[str, bytes | None]] = asyncio.Queue()
         # Each link with its message, or with None when it has just opened or closed.
@@ -79,6 +82,7 @@ class Peers:
         self.on_replays: Callable[[AboutReplays], None] = lambda news: None
         self.marks: dict[str, list[int]] = {}  # of the nodes' exclusions, for each new link
         self.on_marks: Callable[[dict[str, list[int]]], None] = lambda marks: None
+        self.check: Callable[[Identity], None] = lambda peer: None  # raises if it is revoked
         self.on_view: Callable[[str, bytes], None] = lambda name, payload: None
         self.lack_of_view = ""  # why the linked replicas can form none, in plain words
         self.expect_view = False  # they can, once they have heard enough nodes
@@ -113,6 +117,26 @@ class Peers:
             yield
         finally:
             self.waiting -= 1
+
+    def follow(self, consortium: Consortium, statement: int) -> None:
+        """The replicas are these, by the statement of that number. See wire/addresses.py."""
+        before, self.statement = self.names, statement
+        self.replicas = tuple(sorted(hub.name for hub in consortium.hubs))
+        self.names = [name for name in self.replicas if name != self.own_name]
+        self.majority = len(self.replicas) // 2 + 1
+        for name in (self.channels.keys() & before) - {*self.names}:
+            self.channels[name].close("was removed")
+        self.changes.notify()
+
+    async def for_each(self, duty: Callable[[str], Coroutine[object, object, None]]) -> None:
+        """Runs the duty for each other replica while it is one, until cancelled."""
+        running: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for name in sorted(running.keys() - {*self.names}):
+                    running.pop(name).cancel()
+                running |= {n: tasks.create_task(duty(n)) for n in self.names if n not in running}
+                await self.changes.next()
 
     def admit(self, answering: Iterable[str]) -> None:
         """Lets these answering-only hubs link. A removed one may still hand in its records."""
@@ -173,6 +197,7 @@ class Peers:
     def opened(self, channel: Channel) -> None:
         """Takes a new link in place of any older one, and has both protocols greet the peer."""
         name = channel.peer.name
+        self.check(channel.peer)
         if not self.is_known(name):  # again: it may have held back its hello
             raise Violation("was removed")
         if name in self.channels:

@@ -15,7 +15,7 @@ import logging
 import os
 import random
 import secrets
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -39,8 +39,8 @@ from concordance.hub.consensus.restored import OTHER_HISTORY, RestoredEpochs, is
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
-from concordance.wire.activation import Activation, sign
-from concordance.wire.consortium import Consortium
+from concordance.wire.activation import Activation, is_of_ended_key, sign
+from concordance.wire.consortium import Consortium, SigningKey
 
 log = logging.getLogger(__name__)
 
@@ -105,7 +105,9 @@ class Replication:
         self._last_heard: dict[str, Gossip] = {}
         self._merged: set[str] = set()  # the other replicas whose states it has, since its start
         self._unanswered: dict[str, VoteRequest] = {}
-        self._held_back: dict[str, dict[type, Gossip]] = {peer: {} for peer in peers.names}
+        self._held_back: dict[str, dict[type, Gossip]] = defaultdict(dict)
+        self._former: tuple[SigningKey, ...] = ()
+        self._signed_again: tuple[Activation | None, Activation | None] = None, None
         self._ask_at_s = 0.0
 
     @property
@@ -117,7 +119,7 @@ class Replication:
     @property
     def has_heard_majority(self) -> bool:
         """Whether it has merged the states of a majority's disks, voting or not."""
-        return len(self._merged) + self.is_replica >= self._peers.majority
+        return len(self._merged & {*self._peers.names}) + self.is_replica >= self._peers.majority
 
     @property
     def state(self) -> State:
@@ -137,7 +139,13 @@ class Replication:
     @property
     def announcement(self) -> tuple[Activation | None, bool]:
         """What nodes may see, and whether this replica vouches that it holds nothing higher."""
-        return self._replica.announcement
+        settled, vouches = self._replica.announcement
+        if settled and self._former and self._signing_key and self.archive.holds(self.settled):
+            if self._signed_again[0] != settled:
+                is_ended = is_of_ended_key(settled, self._former)
+                self._signed_again = settled, self._sign(self.settled) if is_ended else settled
+            return self._signed_again[1], vouches
+        return settled, vouches
 
     @property
     def fence_is_durable(self) -> bool:
@@ -312,12 +320,20 @@ class Replication:
 
     def activate(self) -> None:
         """Sign the saved record's activation, and ask for votes on it."""
-        assert self._signing_key  # only a replica learns that a record is saved before that
-        saved, name = self.saved, self._peers.own_name
-        self._replica.activate(
-            sign(self._consortium_id, saved.number, saved.digest, name, self._signing_key)
-        )
+        self._replica.activate(self._sign(self.saved))
         self.changes.notify()
+
+    def _sign(self, entry: Entry) -> Activation:
+        assert self._signing_key  # only a replica learns that a record is saved before that
+        name = self._peers.own_name
+        return sign(self._consortium_id, entry.number, entry.digest, name, self._signing_key)
+
+    def follow(self, former: tuple[SigningKey, ...]) -> None:
+        """Call it when the replicas or their keys have changed, and `peers` has followed."""
+        self._former, self._signed_again = former, (None, None)
+        self._mirror.follow_replicas(self._peers.names)
+        self.roll_call.follow(self._peers.replicas)
+        self._ask_soon()
 
     def hint(self, activation: Activation) -> None:
         """Take an activation that a node showed."""
@@ -361,9 +377,8 @@ class Replication:
             tasks.create_task(self._blobs.watch_disk())
             tasks.create_task(self._mirror.prune())
             tasks.create_task(self._finish_restore())
-            for peer in self._peers.names:
-                tasks.create_task(self._catch_up(peer))
-                tasks.create_task(self._mirror.follow(peer))
+            tasks.create_task(self._peers.for_each(self._catch_up))
+            tasks.create_task(self._peers.for_each(self._mirror.follow))
 
     async def rounds(self) -> AsyncIterator[None]:
         """Keep the state on disk and vote, yielding before each round of votes leaves.

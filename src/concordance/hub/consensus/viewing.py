@@ -10,6 +10,7 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Callable, Sequence, Set
+from contextlib import suppress
 from functools import partial
 from itertools import combinations
 from pathlib import Path
@@ -101,8 +102,7 @@ class Viewing:
         self._path = data_dir / views_file.FILE
         self._peers, self._pins, self._stores = peers, pins, stores
         self._wanted, self._written_off = wanted, written_off
-        replicas = sorted([*peers.names, *[peers.own_name] * peers.is_replica])
-        self._on_disk = views_file.read(self._path, replicas)
+        self._on_disk = views_file.read(self._path, peers.replicas)
         self.views = Views(peers.own_name, secrets.token_hex(8), self._on_disk)
         self._changes = Changes()
         self._quorum: Quorum | None = None
@@ -119,6 +119,9 @@ class Viewing:
     async def run(self) -> None:
         """Takes part in each view, and proposes others, until cancelled."""
         views = self.views
+        if self._peers.is_replica and not self._path.exists():  # or a statement would change it
+            with suppress(DiskError):
+                await disk.write(views_file.write, self._path, self._on_disk)
         while self._peers.is_replica:
             before = views.report
             self._step()
@@ -139,10 +142,34 @@ class Viewing:
                 await self._changes.next(_FORMING_LOOK_S if is_brisk else to_next_tick_s(_LOOK_S))
 
     async def has_wanted_setup(self, wait_s: float) -> None:
-        """Waits for that, if all the replicas are linked."""
-        await self._changes.until(
-            lambda: self._peers.away() or self.views.kept.terms.setups == (self._setup(),), wait_s
-        )
+        """Waits for that, unless it needs a replica that is away."""
+
+        def is_over() -> bool:
+            setups, wanted = self.views.kept.terms.setups, self._setup()
+            is_witnesses = setups[0].replicas == wanted.replicas
+            return setups == (wanted,) or (is_witnesses and bool(self._peers.away()))
+
+        if self._peers.is_replica:
+            await self._changes.until(is_over, wait_s)
+
+    def obstacle_to(self, replicas: Set[str]) -> str:
+        """Why the replicas can't become these now, in plain words. They change one at a time."""
+        views, peers = self.views, self._peers
+        present = views.kept.terms.setups[0]
+        if replicas == {*peers.replicas}:
+            return ""
+        if not views.is_formed or present.replicas != peers.replicas:
+            return "the replicas have yet to finish their last change"
+        if len(replicas ^ {*present.replicas}) > 1:
+            return "replicas are added or removed one at a time"
+        if peers.own_name not in replicas:
+            return "a replica can't remove itself"
+        linked = (name for name in peers.linked() if name in replicas and name in self._heard)
+        voters = [peers.own_name, *(e for e in linked if self._heard[e].report.is_trusted)]
+        wanted = Setup(tuple(sorted(replicas)), present.witnesses)
+        is_second = len(present.replicas) == 1  # writes must then wait for it
+        obstacle = not is_second and self._obstacle(views.draft(voters, wanted))
+        return f"nothing could be saved after that change ({obstacle})" if obstacle else ""
 
     def _hear(self, name: str, payload: bytes) -> None:
         self._heard[name] = told = _decode(payload)
@@ -284,10 +311,13 @@ class Viewing:
     def _setup(self) -> Setup:
         """Witnesses begin only once every replica is known to understand them."""
         present, wanted = self.views.kept.terms.setups[-1], self._wanted()
-        are_all_heard = all(name in self._heard for name in self._peers.names)
+        peers = self._peers
+        are_all_heard = all(name in self._heard for name in peers.names)
         if wanted is None or (present.witnesses == NOBODY and not are_all_heard):
             wanted = present.witnesses
-        return Setup(present.replicas, wanted if len(present.replicas) > 2 else NOBODY)
+        if peers.replicas != present.replicas and peers.statement > present.statement:
+            present = Setup(peers.replicas, wanted, peers.statement)
+        return Setup(present.replicas, wanted, present.statement)
 
     def _laggards(self) -> set[str]:
         """The members that have come less far than some other."""

@@ -20,7 +20,7 @@ from concordance.hub.cases import removals, stored_cases
 from concordance.hub.cases.plan import settings_in
 from concordance.hub.config import TokenEntry
 from concordance.hub.consensus.archive import stored_form
-from concordance.hub.consensus.peers import NoMajority
+from concordance.hub.consensus.peers import MAJORITY_S, NoMajority
 from concordance.hub.epochs.late_requests import refuse_if_calibrated_since
 from concordance.hub.epochs.prepared import detail_of
 from concordance.hub.epochs.service_epochs import ServiceEpochs
@@ -384,19 +384,39 @@ class Operating:
             if before_s is not None:
                 keys.append(key_of("revoked-before", f"{member}/{int(before_s)}"))
         remark = await self._giving.restrict(dict.fromkeys(keys, caller.name), attempt_of(request))
-        outcome = f"certificate {serial} is revoked if it is a node's; this turns away no hub"
+        outcome = f"certificate {serial} is revoked"
         return done(caller, outcome, remark)
 
     async def move_hubs(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """Pass on the authority's word of where the hubs are, and name the nodes that miss it."""
         addresses = await read_body(request, Addresses)
-        change = partial(moving, self._hub.addresses, self._hub.orders, addresses)
+
+        def change() -> Values:
+            values = moving(self._hub.addresses, self._hub.orders, addresses)
+            self._check_replicas(addresses)
+            return values
+
         remark = await self._giving.give(change, caller, attempt_of(request, addresses))
+        await self._hub.viewing.has_wanted_setup(MAJORITY_S)
         outcome = "the hubs have saved the new addresses, and told the nodes"
         nodes = status_of(self._hub).nodes
         if away := [node.name for node in nodes if not node.connected]:
             outcome += f"; not connected, and told when they next reach a hub: {', '.join(away)}"
         return done(caller, outcome, remark)
+
+    def _check_replicas(self, addresses: Addresses) -> None:
+        """Refuses a change of replicas that would stop writes, or that some process would miss."""
+        hub, book = self._hub, self._hub.addresses
+        keys = addresses.replicas or book.consortium.keys
+        if book.statement and book.statement.replicas and not addresses.replicas:
+            raise HubRefusal("conflict", "the replicas have changed, and this command is too old")
+        if ({*keys}, addresses.former) == ({*book.consortium.keys}, book.former):
+            return
+        channels = *hub.peers.channels.values(), *(e.channel for e in hub.links.by_name.values())
+        if older := ", ".join(sorted(each.peer.name for each in channels if each.runs_0_6)):
+            raise HubRefusal("conflict", f"upgrade {older} first; {api.UNCHANGED}")
+        if obstacle := hub.viewing.obstacle_to({each.name for each in keys}):
+            raise HubRefusal("not_saved", f"{obstacle}; {api.UNCHANGED}")
 
     async def tokens(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/tokens lists the tokens, and POST issues one."""

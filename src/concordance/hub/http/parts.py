@@ -10,6 +10,7 @@ from concordance.hub.audit.record import Audit
 from concordance.hub.cases.spot_checks import SpotChecks
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.peers import Peers
+from concordance.hub.consensus.viewing import Viewing
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.http.tls import HttpsCertificate
@@ -41,6 +42,8 @@ class Parts:
     currency: Currency
     giving: Giving
     peers: Peers
+    viewing: Viewing
+    signing_key: str  # the public half, in hexadecimal
     links: NodeLinks
     epochs: Epochs
     audit: Audit | None

@@ -44,7 +44,7 @@ def status_of(hub: Parts, service: str = "") -> Status:
         calibrating=next(
             filter(None, (e.progress for e in hub.services.calibrators.values())), None
         ),
-        replicas=[_replica(hub, entry.name) for entry in hub.config.consortium.hubs],
+        replicas=[_replica(hub, entry.name) for entry in hub.addresses.consortium.hubs],
         nodes=nodes,
         alerts=[],
         refusing=hub.readiness.obstacle(),
@@ -52,6 +52,7 @@ def status_of(hub: Parts, service: str = "") -> Status:
         disk_days_left=hub.audit.forecast.days_left if hub.audit else None,
         live_coverage=own.live_watch.coverage(epoch)[0] if epoch else None,
         answering_only=not hub.peers.is_replica,
+        signing_key=hub.signing_key,
         answering_hubs=[_replica(hub, name) for name in hub.peers.answering],
         revocations=sorted(hub.orders.of("revocation")),
         stored_epoch=hub.epochs.newest_stored,

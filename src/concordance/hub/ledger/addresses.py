@@ -48,8 +48,8 @@ def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> V
         detail = f"{back} was removed for good, and its old kit would work again"
         raise HubRefusal("conflict", f"{detail}; choose another name")
     before = _ordered(book, orders)
-    listed = {*book.answering, *(place.name for place in (before.hubs if before else ()))}
-    removed = listed - names - (book.hubs.keys() - book.answering)
+    listed = {*book.hubs, *(place.name for place in (before.hubs if before else ()))}
+    removed = listed - names - {each.name for each in addresses.replicas or book.consortium.keys}
     values = {key_of("removed-hub", name): "removed" for name in sorted(removed)}
     if addresses.added and addresses.added[0] in names - book.hubs.keys():
         values[key_of("added-hub", addresses.added[0])] = str(addresses.added[1])
@@ -78,13 +78,23 @@ def unordered(book: AddressBook, orders: StandingOrders) -> Values:
 
 
 async def follow_addresses(
-    orders: StandingOrders, book: AddressBook, admit: Callable[[list[str]], None]
+    orders: StandingOrders,
+    book: AddressBook,
+    admit: Callable[[list[str]], None],
+    follow: Callable[[], None] = lambda: None,
 ) -> None:
-    """Keeps the book in step with the orders, and tells `admit` of the answering-only hubs."""
+    """Keeps the book in step with the orders, and tells `admit` of the answering-only hubs.
+
+    It calls `follow` at the start, and after each new statement.
+    """
+    followed = -1
     taken = ""
     async with asyncio.TaskGroup() as writes:  # which hold up no later order
         while True:
             if (ordered := ordered_addresses(orders)) != taken and book.follow(taken := ordered):
                 writes.create_task(disk.write(book.store))
+            if followed != book.number:
+                followed = book.number
+                follow()
             admit([name for name in book.answering if not orders.of("removed-hub").get(name)])
             await orders.changes.next()

@@ -15,13 +15,13 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
-from cryptography.exceptions import InvalidSignature, InvalidTag
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from concordance.hub.ledger.chain import RECEIPT
 from concordance.hub.ledger.standing import PRUNINGS, StandingOrders, key_of
-from concordance.wire.consortium import Consortium
+from concordance.wire.consortium import Consortium, SigningKey, is_signed
 from concordance.wire.messages import MAX_REMOVALS_BYTES, Order, name_of_page
 
 # The ledger's own items mean nothing apart from their chain, and removals have smaller pages.
@@ -62,7 +62,7 @@ class OrderPages:
         self._orders = orders
         self._cipher = AESSIV(hmac.digest(secret, b"pages of orders", "sha512"))
         self._context = _FORMAT + consortium.id.encode()
-        self._signers = {hub.name: bytes.fromhex(hub.signing_key) for hub in consortium.hubs}
+        self.follow(consortium, ())
         self._name, self._key = name, key
         self._read = 0  # a place in the map's log
         self._keys: set[str] = set()
@@ -79,6 +79,10 @@ class OrderPages:
             self._follow()
         return self._own
 
+    def follow(self, consortium: Consortium, former: tuple[SigningKey, ...]) -> None:
+        """Takes the replicas' keys. A former replica's pages are dropped by any other."""
+        self._consortium, self._signers = consortium, (*consortium.keys, *former)
+
     def outdated(self, names: Iterable[bytes]) -> set[bytes]:
         """Those that this replica once signed, and that `own` now makes needless."""
         return self._ever_own.intersection(names).difference(self.own)
@@ -88,13 +92,16 @@ class OrderPages:
         signature, sealed = page[:_SIGNATURE_BYTES], page[_SIGNATURE_BYTES:]
         try:
             signer, pieces = _decode_page(self._cipher.decrypt(sealed, [self._context]))
-            key = Ed25519PublicKey.from_public_bytes(self._signers[signer])
-            key.verify(signature, self._context + sealed)
-        except (InvalidTag, InvalidSignature, KeyError, ValueError, msgspec.DecodeError):
+        except (InvalidTag, ValueError, msgspec.DecodeError):
             return False
-        self._orders.merge(dict(map(_decode_entry, self._joined(pieces))))
+        keys = (each for each in self._signers if each.name == signer)
+        key = next((e for e in keys if is_signed(self._context + sealed, signature, [e])), None)
+        if key is None:
+            return False
+        if not key.is_ended:
+            self._orders.merge(dict(map(_decode_entry, self._joined(pieces))))
         self.known.add(name := name_of_page(page))
-        if signer == self._name:
+        if signer == self._name or not self._consortium.has_replica(signer):
             self._ever_own.add(name)
         return True
 

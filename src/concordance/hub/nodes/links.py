@@ -24,11 +24,11 @@ from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.stops import Stops
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
-from concordance.wire.activation import Activation, verify
+from concordance.wire.activation import Activation, is_of_ended_key, verify
 from concordance.wire.bucket import Bucket
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.channel import WITH_NODE, Board, Channel
-from concordance.wire.consortium import Consortium
+from concordance.wire.consortium import Consortium, SigningKey, is_signed
 from concordance.wire.frames import Violation
 from concordance.wire.messages import (
     MAX_REMOVALS_BYTES,
@@ -128,6 +128,7 @@ class NodeLinks:
         name_keys: NameKeys | None = None,
     ) -> None:
         self._consortium = consortium
+        self._former: tuple[SigningKey, ...] = ()
         self._orders = orders
         self.pins = pins
         self.marks = ExclusionMarks()
@@ -194,6 +195,11 @@ class NodeLinks:
                 could_ask, self._last_opened_s = True, time.monotonic()
             self.changes.notify()
             await self._orders.changes.next()
+
+    def follow(self, consortium: Consortium, former: tuple[SigningKey, ...]) -> None:
+        """Takes the replicas' keys."""
+        self._consortium, self._former = consortium, former
+        self._orders.changes.notify()
 
     def present(self, panel: Panel) -> Mapping[str, Link]:
         """The nodes that a question would go to now. The rest are missing from the start.
@@ -368,11 +374,10 @@ class NodeLinks:
         self.changes.notify()
 
     def admit(self, channel: Channel) -> None:
-        """Every link but a hub's passes here before a byte is read, whatever it is for."""
-        peer = channel.peer
+        """Every link that dials in passes here before a byte is read, whatever it is for."""
+        self.check_revocation(peer := channel.peer)
         if peer.role == "hub":
             return
-        self.check_revocation(peer)
         account = peer.key if peer.is_applying or peer.role != "node" else peer.name
         self._meters[account].check_overhead(time.monotonic())
         channel.meter, channel.board = self._meters[account], self.board
@@ -503,10 +508,11 @@ class NodeLinks:
 
     def _take_standing(self, link: Link, standing: Standing) -> None:
         activation = standing.activation
-        if activation is not None and activation != link.activation:
+        is_new = activation is not None and entry_of(activation) != entry_of(link.activation)
+        if activation and is_new and not is_of_ended_key(activation, self._former):
             if activation.number <= link.pinned:
                 raise Violation("took back its pin")
-            if not verify(activation, self._consortium):
+            if not verify(activation, self._consortium, self._former):
                 raise Violation("showed an activation that this consortium did not sign")
             link.activation = activation
             if self.shown is None or activation.number > self.shown.number:
@@ -539,8 +545,16 @@ class NodeLinks:
                 return True
         return False
 
+    def _may_be_forged(self, peer: Identity) -> bool:
+        """Whether an ended key signed it, and the hospital had never shown it before that."""
+        ended = [each for each in self._former if each.is_ended]
+        known = self._orders.of("outlived").get(f"{peer.name}/{peer.valid_from_s}")
+        if not (ended and peer.by_replica) or known == f"{peer.key:x}/{peer.expires_s}":
+            return False
+        return is_signed(*peer.by_replica, ended)
+
     def _is_revoked(self, peer: Identity) -> bool:
-        if self._is_outdated(peer):
+        if peer.role != "hub" and (self._is_outdated(peer) or self._may_be_forged(peer)):
             return True
         revoked = self._revoked_numbers()
         numbers = peer.serial, peer.key, peer.invitation

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import product
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -33,7 +33,7 @@ from concordance.lab.cluster.layout import (
     read_layout,
     write_cluster,
 )
-from concordance.lab.cluster.ports import claim_port
+from concordance.lab.cluster.ports import HOST, claim_port
 from concordance.lab.cluster.process import Process, kill_all, stop_all
 from concordance.lab.liars import launch
 from concordance.lab.liars.lies import parse
@@ -111,6 +111,24 @@ class Cluster:
     def configure(self, name: str, **changes: Any) -> None:
         """Change fields of a process's configuration, from its next start."""
         write_settings(self.config_path(name), replace(self.config(name), **changes))
+
+    def place_for(self, name: str) -> str:
+        """An address on free ports, as `hub add` takes it. `welcome` that hub afterwards."""
+        self._port_markers += [claim_port(), claim_port()]
+        link, http = (marker.getsockname()[1] for marker in self._port_markers[-2:])
+        return f"{name}={HOST},link_listen={HOST}:{link},http_listen={HOST}:{http}"
+
+    def welcome(self, name: str) -> None:
+        """Lets this object start and stop a replica that was added. The layout doesn't list it."""
+        self.hubs.append(name)
+        self.replicas.append(name)
+        self.processes[name] = Process(self.directory, name)
+        self.urls[name] = Authority(self.directory).book.hubs[name].url
+        data_dir = self.processes[name].data_dir
+        audit = cast(HubConfig, self.config(name)).audit
+        self.configure(
+            name, data_dir=data_dir, audit=audit and replace(audit, folder=data_dir / "audit")
+        )
 
     def set_environment(self, name: str, variables: dict[str, str]) -> None:
         """Give a process extra environment variables, from its next start."""

@@ -41,7 +41,8 @@ def _hubs(config: HubConfig | NodeConfig) -> list[HubEntry]:
 
 
 def _common_checks(config: HubConfig | NodeConfig, role: str) -> Checks:
-    signers = tickets.signers(config.consortium) if role == "node" else []
+    book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+    signers = tickets.signers(book.consortium, book.former) if role == "node" else []
     yield "identity", partial(local.identity, config.tls, config.name, role, signers)
     yield "expiry", partial(local.validity, config.tls.certificate)
     yield "expiry", partial(local.validity, config.tls.authority)
