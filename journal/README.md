@@ -175,7 +175,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [What a node spends on each waking](node-wakes.md)
 - [A node repeats itself natively](habits.md)
 - [What makes the slowest answers](the-tail.md)
-- [A thread for the nodes' sockets, and what sets the wait](pump.md)
+- [A thread for the nodes' links, and what sets the wait](pump.md)
 - [A second reading of the pump: dripped bytes, and links that were not freed](pump-second-reading.md)
 - [The starved hub again, and a collapse on slow hosts](bugs/starved-hub-again.md)
 - [A hospital's own record](node-record.md)

@@ -1,7 +1,95 @@
-# A thread for the nodes' sockets, and what sets the wait
+# A thread for the nodes' links, and what sets the wait
 
-The aim was a third of 0.6.0's wait at 300 questions a second, with 2.5 ms of hub time for a question. **Both are missed by far.**
-This entry says where the time goes, what three changes gained, and what is left. The scripts are in `experiments/pump/`.
+The aims for 300 questions a second were a p50 of 6 ms and a p99 of 15, on 4 cores, with 2.5 ms of hub time for a question.
+**With liars and stalls it now takes 8 to 9 and 20 to 22 ms, on 3.6 to 4.1 cores, with 5 to 6 ms of hub time.** So cores are about met, and the rest is missed.
+The scripts are in `experiments/pump/`. [The first pump](#the-first-pump), which only moved sealed bytes, is at the end.
+
+## The pump owns TLS, and gathers
+
+With 250 nodes on real machines, a hub's loop was full at 83 questions a second. It spent about 100 µs on each node of each batch.
+
+**How the thread gets a session.** `ssl` still shakes hands and checks the certificate, so TLS is set up in one place.
+
+| Option | Verdict |
+|---|---|
+| Read the pointer out of `ssl`'s object | No: that layout is private. |
+| A second `SSL_CTX` in C | No: two set-ups of certificates, and a peer's role is known only after the handshake. |
+| Take the keys from `keylog_filename`, and seal records in C | No: our own record layer, and secrets through a file. |
+| Kernel TLS | The test machines' kernels lack it, and it needs the keys too. |
+| **Register with `CRYPTO_get_ex_new_index`, which OpenSSL calls for each new session** | Chosen. It is public, and ten symbols are found with `dlsym`, so no headers are needed. |
+
+If a Python hides those symbols, its links stay on the loop, as the simulator's do. Nothing changes on the wire.
+
+**What C recognises** is one kind of frame: a block that answers the whole of a batch that its node was asked, with replies that pass the same `is_fit` as Python calls.
+Every other frame goes to Python unread, and no block passes one. The meter learns of blocks from a tally, at each tick and before any other frame.
+The thread stops reading a line that has 20 kB of TLS overhead which Python has not seen. Without that, one liar's changes of key could have held it for the 2 MB that a line may have waiting.
+
+`sanitize.sh` found nothing under the address, undefined-behaviour and thread sanitizers. Its random test spoils blocks, splits them across records, and wants just what msgspec and `fits` would find.
+A line's buffer would hide a short overrun, so `fuzz_blocks.c` gave the reader 30 million frames in memory of their exact size.
+
+## Each change by itself
+
+These are from four cores of a busy machine, which ran about half as fast as a quiet one. One hub took 100 questions a second for 40 nodes (seed 17), one run each.
+
+| Change | What it gained |
+|---|---|
+| **TLS and gathering in the thread** | The loop's µs for a batch: writing 810 to 300, and reading 1,400 to 340. The second includes the counting. |
+| **A route that is planned once**, and a `present` that looks at no link | Writing 300 to 240, and the rest of a send 350 to 230. With 250 nodes the two had taken 2.2 ms a batch. |
+| **Timers learn from when a reply came**, and not from when the loop saw it | Not timed alone. With 250 nodes and a full loop, the slowest 1% had 90% of their replies by 77 ms and waited until 246. |
+| **The gap is three times the least of the last 16 sendings**, in place of 0.1 ms a node | Nothing changes up to 40 nodes. With 250 it had been at least 25 ms. Not timed alone. |
+| [Habits](habits.md) at the nodes | A fifth of a node's time |
+
+I first took the *mean* sending. On crowded cores the nodes that the thread wakes take its core, so the gap went from 4.5 ms to 12, and the p50 with it.
+
+One timer for all of a hub's ticks would save 3.7 µs each, which is 0.4% of a core with 250 nodes. I took it out again.
+`crowd.py` runs 250 nodes in two processes. It found the per-node costs above, but its waits on a busy machine mean nothing.
+
+## On a quiet machine
+
+`stages.py W FOLDER 300 300h 300lz --seconds 5 --seed 61` on 32 quiet cores, with 40 nodes of 50,000 notes. The commits ran in turn, three times.
+b3d98fa6 also has the audit's native writer, which is the gain on the disks. Every question was answered, and none of 5 recomputed sets in each run differed.
+These sets hold under two conditions, so they are cheaper than those of `docs/results.md`.
+
+| 300 a second | dcbdeccc | b3d98fa6 | Aim |
+|---|---|---|---|
+| Calm: p50/p99, ms | 13.4/31, 10.1/23, 13.3/29 | 7.1/14, 7.0/13, 8.4/16 | |
+| **8 liars, and 1 to 3 stalled** | 12.2/32, 10.4/25, 13.2/28 | 9.1/22, 7.7/20, 8.9/21 | 6/15 |
+| Its cores | 5.8, 5.4, 6.3 | 4.1, 3.6, 4.1 | 4 |
+| Its hubs' loops, ms for a question | 5.0, 4.7, 5.5 | 3.7, 3.1, 3.6 | |
+| With their threads and children | 7.6, 7.0, 8.2 | 6.0, 5.2, 5.9 | 2.5 |
+| Its nodes, µs each for a question | About 295, 270, 325 | 193, 167, 192 | |
+| Calm, all to one hub | 21/58, 13.0/28, 20/48 | 10.5/18, 10.4/18, 11.9/20 | |
+| Its cores, and hubs' ms | 3.0 to 3.5, and 3.8 to 4.7 | 2.0 to 2.4, and 3.0 to 3.5 | |
+
+| The median with liars, ms | Before the send | Gap | Writes and replies | Rule | Two disks | Client and HTTP |
+|---|---|---|---|---|---|---|
+| dcbdeccc | 0.5 | 0.5 | 3.6 to 4.1 | 0.7 | 2.9 to 3.9 | 2.3 to 3.2 |
+| b3d98fa6 | 0.5 | 0.3 | 2.5 to 2.9 | 0.7 | 1.8 to 2.1 | 2.1 to 2.6 |
+
+Two settings were tried in the same runs, and not taken:
+
+| With liars and stalls | p50/p99 | Missing from an answer |
+|---|---|---|
+| As served | 9.1/21.5, 7.7/20.2, 8.9/21.3 | 1.72 |
+| A least timer of 4 ms, and not 10 | 9.1/20.0, 7.7/16.9, 9.1/19.1 | 1.74 to 1.75 |
+| And a least gap of 1.6 ms, and not 4 | 10.0/18.7, 7.9/16.5, 8.7/20.1 | 1.75 to 1.76 |
+
+The shorter timer gains 1.5 to 3.3 ms at the p99, and still misses the aim. It leaves a sound node out of one answer in forty, on a quiet machine and with no network.
+Size counts for more than the wait, so the timer stays until real links have been measured. The shorter gap gains nothing when three hubs share the load.
+
+## What stands in the way
+
+- **The wait.** No stage is over a third, and the roofline is 1.4 ms. Of the nodes' 2.5 ms, about 1 goes on 40 sends in a row, each of which wakes a process. Several sending threads would cut that, and more so with 250 nodes.
+- **The p99.** A stall's first questions at each hub wait for the timer, and they are well over 1% of all. The slowest 2% spent 13 ms on the nodes, against 4 when calm.
+- **Hubs' time.** Three hubs that share 300 a second send batches of one, so each question pays for 40 sends, 40 reads and two syncs. One hub halves that, and adds 3 ms of gap.
+  What is then left is 2 ms of loop for a question, in some thirty steps of which the links are now a tenth.
+- **Stalls with lists, or with sets that 6 votes fill,** still cost the deadline if the size bound is useless: see [below](#stalled-nodes-and-large-sets). I changed nothing there.
+- **Replies are no smaller.** They already hold only the levels that get a vote under some rule of the epoch. That was 9 names and 28 bytes here.
+  With 250 nodes and 5,000 conditions they are full at 256 names, so less needs a reach for each cohort and stratum, or a denser encoding than 3 bytes. Every stored format has that one.
+
+# The first pump
+
+It moved sealed bytes, and Python kept TLS. `one_batch.py` and `drip.py` run at dcbdeccc.
 
 Unless it says otherwise, a figure is from `stages.py` on a 32-core VM: 40 nodes of 20,000 synthetic notes, three replicas, 30% hot questions, and 5 to 7 s of open-loop load.
 
@@ -106,7 +194,7 @@ Where 6 votes filled a set, 3 missing nodes took it from 160 to 290, and where 1
 Calm runs there reached 524. So that says little, and I could not repeat it on a quiet machine. Missing nodes do cost the loop: with sets of about 100, three took a decision from 0.13 ms to 0.33, and the slowest from 0.5 to 3.7.
 With sets of 200 to 300, muting's review held the loop for 4 to 10 ms at a time.
 
-## What is left
+## What was left
 
 No stage is far the worst. A median of 11.2 ms over three hubs is 0.5 before the send, 0.4 of gap, 3.7 for the nodes, 0.7 for the rule, 3.3 for two disks, and 2.6 outside the hub's handler. The roofline is 1.4.
 

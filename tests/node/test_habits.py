@@ -138,7 +138,7 @@ def run(tmp_path, scorer, monkeypatch):
     if not watch_sessions():
         pytest.skip("this Python hides its OpenSSL, so nodes form no habits")
     monkeypatch.setattr(channel, "identify", lambda *_: Identity("hub-0", "hub", 1, 1 << 40))
-    monkeypatch.setattr(channel, "DEAD_TICKS", 1_000)
+    monkeypatch.setattr(Channel, "_tick_later", lambda _: None)  # a heartbeat would go to Python
     monkeypatch.setattr(habits, "_LASTS_S", 600)
     consortium, keys = make_consortium(1)
 

@@ -10,6 +10,7 @@ import weakref
 import pytest
 import uvloop
 
+from concordance.wire import _pump
 from concordance.wire.pump import Pump
 from concordance.wire.stream import TlsStream
 from tests.hub.benches import until
@@ -45,10 +46,14 @@ class Near(asyncio.Protocol):
         return far
 
 
-@pytest.fixture(params=[NoPump, Pump])
-def run(request):
+@pytest.fixture(params=["no pump", "pump", "hidden OpenSSL"])
+def run(request, monkeypatch):
+    if request.param == "hidden OpenSSL":
+        monkeypatch.setattr(_pump, "session", lambda: None)
+
     async def main(test):
-        with request.param() as pump, (near := Near(pump)).far:
+        kind = NoPump if request.param == "no pump" else Pump
+        with kind() as pump, (near := Near(pump)).far:
             await test(near)
             assert near.socket.fileno() == -1
             await until(lambda: has_closed(near.far))
