@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -9,7 +10,7 @@ import pytest
 
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_catalogue
-from concordance.node import giving
+from concordance.node import giving, table_allowance
 from concordance.node.config import NodeConfig, RecordConfig, ScorerConfig
 from concordance.node.giving import NO_TABLE, Giver, table_to_give
 from concordance.node.links import HubLinks
@@ -35,8 +36,8 @@ def config_of(folder, **settings):
 class Hospital:
     """Its scorer is a plug-in, which needn't know of counts."""
 
-    def __init__(self, folder, gives=True, has_snapshot=True):
-        self.config, self.is_barred = config_of(folder), False
+    def __init__(self, folder, gives=True, has_snapshot=True, **settings):
+        self.config, self.is_barred = config_of(folder, **settings), False
         self.snapshot = snapshot_of(folder, NOTES) if has_snapshot else None
         self.scorer = OpenScorer(ByNumber(), self.snapshot, FINGERPRINT, ScorerConfig())
         self.recorder = Recorder(folder, RecordConfig())
@@ -81,6 +82,29 @@ def test_a_table_leaves_in_pieces_and_is_recorded_once(tmp_path, monkeypatch):
     [line] = hospital.given()
     assert (line.hub, line.sha256) == ("hub-0", hashlib.sha256(table).hexdigest())
     assert line.bytes == len(table) > 1000
+
+
+def test_four_snapshots_tables_leave_in_a_year_through_restarts_and_any_of_those_again(tmp_path):
+    def leaves(night, **settings):
+        hospital = Hospital(tmp_path, has_snapshot=False, **settings)
+        snapshot = snapshot_of(tmp_path, NOTES + ["cough"] * night)
+        hospital.scorer = OpenScorer(ByNumber(), snapshot, FINGERPRINT, ScorerConfig())
+        return hospital.linked(lambda pull: pull()) != NO_TABLE
+
+    assert [leaves(night) for night in range(6)] == [True] * 4 + [False] * 2
+    assert leaves(2) and leaves(5, records_are_public=True)
+    (tmp_path / table_allowance.FILE).write_text("{")
+    assert not leaves(2)
+
+
+def test_the_next_table_may_leave_a_year_after_the_first(tmp_path):
+    shutil.copytree(Path(__file__).parents[1] / "samples/tables-given-1", tmp_path / "node")
+    allowance, year_on_s = table_allowance.TableAllowance(tmp_path / "node"), 1_821_536_000
+    with pytest.raises(ConcordanceError, match="may leave on 2027-09-21"):
+        allowance.spend("e5", year_on_s - 1)
+    allowance.spend("e5", year_on_s)
+    with pytest.raises(ConcordanceError, match="may leave on 2027-10-03"):
+        allowance.spend("f6", year_on_s)
 
 
 def test_the_sample_of_a_tables_line_opens():

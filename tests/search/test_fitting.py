@@ -79,7 +79,21 @@ def test_a_condition_that_nobody_has_is_not_excluded(tmp_path):
     conditions = [*CATALOGUE, Condition("tophaceous gout"), Condition("kuru")]
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(conditions)
     *known, relative, unheard_of = chances(ranker, "podagra")
-    assert known[1] > relative > unheard_of > 0
+    assert known[1] > 10 * max(relative, unheard_of) and min(relative, unheard_of) > 0.005
+    # The one that has no look-alike gets more benefit of the doubt, but only the other's sign tells.
+    *_, relative_if_not, unheard_of_if_not = chances(ranker, "pallor")
+    assert relative / unheard_of > 2 * relative_if_not / unheard_of_if_not
+
+
+def test_a_great_many_unknown_conditions_share_their_benefit_of_the_doubt(tmp_path, monkeypatch):
+    def chance_of_gout():
+        unknown = [Condition(f"zz{each}") for each in range(40)]
+        ranker = scorer_of(tmp_path, hospital()).for_catalogue([*CATALOGUE, *unknown])
+        return chances(ranker, "podagra")[1]
+
+    swamped = chance_of_gout()
+    monkeypatch.setattr(fitting, "_MOST_UNKNOWN", 4)
+    assert chance_of_gout() > 1.3 * swamped
 
 
 def test_little_words_and_the_order_of_a_pair_do_not_count():
@@ -320,7 +334,7 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
     [
         (3, True, "997f68b7c1e65114"),
         (4, True, "ad0322c9fb05d8c4"),
-        (indexing.EDITION, False, "9c8721f0be154d9d"),
+        (indexing.EDITION, False, "01bf1ce0a20af4e3"),
     ],
 )
 def test_every_machine_fits_these_bits(tmp_path, monkeypatch, edition, is_older, bits):

@@ -125,7 +125,7 @@ def test_a_fitted_catalogue_gets_the_weights_of_its_definition(tmp_path):
     ranker = scorer.for_catalogue(list(map(Condition, NAMES)))
     size, _, priors, (lexicon, postings, baselines, gain, profile_gain) = ranker._model
     question = "Wheeze, bad wheeze today. No aura. History of itch."
-    squares = {"wheeze": 1 + 1 / 3, "no aura": 0.72 / 2, "aura": 0.09 / 2, "itch": 0.16 / 2}
+    squares = {"wheeze": 1 + 1 / 3, "no aura": 0.72, "aura": 0.09, "itch": 0.16}
     stored, starts = (np.frombuffer(each, np.uint64).tolist() for each in postings[:2])
     sums = np.zeros(size + 1)
     for text, square in squares.items():

@@ -18,8 +18,10 @@ from concordance.node.config import NodeConfig
 from concordance.node.record.entries import Gave
 from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
+from concordance.node.search.manifest import read_manifest
 from concordance.node.search.scorer import table_for
 from concordance.node.snapshots import check_patients
+from concordance.node.table_allowance import TableAllowance
 from concordance.node.threads import in_thread
 from concordance.wire.catalogue import Condition
 from concordance.wire.channel import Channel
@@ -52,6 +54,7 @@ class Giver:
 
     def __init__(self, config: NodeConfig, recorder: Recorder, make: Make = table_to_give) -> None:
         self._config, self._recorder, self._make = config, recorder, make
+        self._allowance = TableAllowance(config.data_dir)
         self._pulls: dict[Channel, asyncio.Task[None]] = {}
         self._leaving: dict[Channel, _Leaving] = {}
 
@@ -72,6 +75,12 @@ class Giver:
         if pull := self._pulls.pop(channel, None):
             pull.cancel()
 
+    def _allowed(self, snapshot: Path, conditions: Sequence[Condition]) -> bytes:
+        table = self._make(self._config, snapshot, conditions)
+        if not self._config.records_are_public:
+            self._allowance.spend(read_manifest(snapshot).digest, time.time())
+        return table
+
     async def _piece(self, channel: Channel, pull: TablePull, find: Find) -> TablePiece:
         leaving, scorer = self._leaving.pop(channel, None), find(pull.preparation)
         if not (scorer and scorer.snapshot and scorer.catalogue):
@@ -79,7 +88,7 @@ class Giver:
         if leaving and leaving.scorer is scorer:
             table = leaving.table
         else:
-            making = partial(self._make, self._config, scorer.snapshot)
+            making = partial(self._allowed, scorer.snapshot)
             try:
                 table = await in_thread(partial(making, scorer.catalogue.conditions))
             except (ConcordanceError, OSError) as error:

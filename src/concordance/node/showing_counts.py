@@ -10,9 +10,9 @@ from msgspec import Struct
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import read_manifest
-from concordance.reading.meanings import fixed_meanings
+from concordance.reading.meanings import OF_AGE, fixed_meanings
 from concordance.reading.rules import Reader, Reading
-from concordance.shared_model.features import ALONE, IS_DENIED, IS_WORD, OF_AGE, phrases_in
+from concordance.shared_model.features import ALONE, IS_DENIED, IS_WORD, phrases_in
 from concordance.shared_model.table import Table
 from concordance.wire.catalogue import Condition
 

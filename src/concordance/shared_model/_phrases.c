@@ -5,8 +5,8 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "../reading/meanings.h"
 #include "../reading/rules/marks.h"
+#include "../reading/meanings.h"
 #include "phrases.h"
 #include "scoring.h"
 

@@ -16,10 +16,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.reading.meanings import JOINER, SKIPPED, fixed_meanings, lexicon_of
+from concordance.reading.meanings import (
+    JOINER,
+    SKIPPED,
+    fixed_meanings,
+    lexicon_of,
+    sexes,
+    wording_meanings,
+)
 from concordance.reading.questions import unpacked
-from concordance.reading.rules import Reader, Reading
-from concordance.reading.terms.stems import term_of
+from concordance.reading.rules import Reading
 from concordance.shared_model import _phrases
 
 Keys = NDArray[np.uint64]
@@ -33,12 +39,6 @@ IS_DENIED, IS_WORD = 1, 2  # the bits of a feature's kind
 ALONE = 1 << 31  # in a word. Its last bit then says whether it is a number.
 
 _PHRASE = np.dtype([("key", "<u8"), ("text", "<u4"), ("length", "<u2"), ("sense", "<u2")])
-# Words that only lead up to a finding, or give it its mark. A hospital may have more of its own.
-_FILLERS = (
-    "also now there reports reported presents presenting complains describes noticed noted "
-    "associated patient denies no not negative evidence history"
-)
-_AGE_WORDS, OF_AGE = "age aged old yo", 3  # as in phrases.h
 
 
 class Features(NamedTuple):
@@ -141,14 +141,8 @@ def rows_in(rising: Keys, keys: Keys) -> Integers:
 @lru_cache(4)
 def lexicon_with(fillers: tuple[int, ...]) -> bytes:
     """The lexicon by which phrases are cut."""
-    fixed = dict.fromkeys(_words(_AGE_WORDS), OF_AGE) | fixed_meanings()
-    sexes = {fixed[word] for word in _words("male female")}
+    fixed = wording_meanings() | fixed_meanings()
     for word, meaning in fixed_meanings().items():
         if meaning > JOINER:
-            fixed[word] = meaning & ~1 | ALONE | (meaning not in sexes)
-    return lexicon_of(dict.fromkeys([*_words(_FILLERS), *fillers], SKIPPED) | fixed)
-
-
-def _words(text: str) -> list[int]:
-    words: list[int] = (Reader(term_of).read([text]).terms >> 1).tolist()
-    return words
+            fixed[word] = meaning & ~1 | ALONE | (meaning not in sexes())
+    return lexicon_of(dict.fromkeys(fillers, SKIPPED) | fixed)

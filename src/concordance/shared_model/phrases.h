@@ -2,7 +2,6 @@
 
 enum { AFFIRMED = 1, PAST = 2, DENIED = 3 };
 enum { KIND_BITS = 4 }; /* a key's last bits, which no word sets */
-enum { OF_AGE = 3 };    /* the meaning of "aged" and "old" */
 static const uint32_t ALONE = 1u << 31, NUMBER = ALONE | 1, AS_AGE = 2; /* bits of a meaning */
 
 typedef struct {
@@ -17,15 +16,6 @@ static inline uint64_t key_of(uint64_t word)
     word *= 0x9E3779B97F4A7C15u;
     word = (word ^ word >> 32) * 0xD6E8FEB86659FD93u;
     return (word ^ word >> 32) << KIND_BITS;
-}
-
-/* As in "aged 45", "45 yo" and "45 years old". */
-static int is_age(const uint32_t *terms, const uint8_t *marks, size_t at, size_t length, Lexicon lexicon)
-{
-    for (size_t next = at + 1; next < Py_MIN(at + 3, length) && !(marks[next] & BREAK); next++)
-        if (meaning_of(lexicon, terms[next] >> 1) == OF_AGE)
-            return 1;
-    return at && meaning_of(lexicon, terms[at - 1] >> 1) == OF_AGE;
 }
 
 /* Writes a text's phrases, and their words end to end. Each takes at most one place for a term. */

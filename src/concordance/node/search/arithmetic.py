@@ -65,9 +65,14 @@ def places_among(keys: Integers) -> Integers:
     return places
 
 
+def total(values: Floats) -> float:
+    """Their sum, in whatever order a processor would add them."""
+    return math.fsum(values.tolist())
+
+
 def length(values: Floats, pivot: float) -> float:
     """A vector's length, as if it had one more entry whose square is `pivot`."""
-    return math.sqrt(math.fsum((values * values).tolist()) + pivot)
+    return math.sqrt(total(values * values) + pivot)
 
 
 def log_chance_of(successes: Integers, trials: int, rates: Floats) -> Floats:

@@ -42,8 +42,3 @@ class _BlurringChooser(CellChooser):
         having = step * np.floor(cells.having / step + draws)
         kept = having > 0
         return cells._replace(rows=cells.rows[kept], groups=cells.groups[kept], having=having[kept])
-
-    def _draws(self, cases: Cases, turn: int) -> Floats:
-        """One for each group, from its lots after those that leave patients out."""
-        groups = [np.unique(cases.patients[each]) for each in cases.groups()]
-        return np.array([self._lots(each).draw(len(each) + turn)[-1] for each in groups])

@@ -5,7 +5,7 @@ attacks behind each rule. A floor of 1 turns them off.
 """
 
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ from concordance.node.search.cases import Cases, count_patients
 from concordance.node.search.index import Features, Index
 from concordance.node.search.privacy import IMAGINED_PATIENTS, LEAST_LIFT, coarse
 from concordance.node.search.survey import Survey
+from concordance.node.search.traits import Trait, features_of_traits, measure_traits
 from concordance.node.search.wording import Counter, rows_in
 
 _SMALL_COUNT = 8  # times the floor
@@ -74,6 +75,7 @@ class Cells(NamedTuple):
     counted: float  # about what share of those were asked for their features
     bar: Bar  # a feature that fewer of them have has no cell
     by_chance: Floats  # for each of the vocabulary, the rate that sets its bar
+    traits: Sequence[Trait] = ()
 
     @property
     def are_marked(self) -> NDArray[np.bool_]:
@@ -113,7 +115,18 @@ def choose_cells(index: Index, cases: Cases, lexicon: bytes, floor: int, seed: i
     usual = Usual(*survey.passages(lexicon, floor), len(survey.segments) + IMAGINED_PATIENTS)
     index.page_out()
     counter = Counter(cases.texts, cases.patients, lexicon)
-    return CellChooser(usual, bar, floor, seed).choose(cases, counter.count)
+    chooser = CellChooser(usual, bar, floor, seed)
+    if not index.tests_cells:
+        return chooser.choose(cases, counter.count)
+    apart = features_of_traits()
+
+    def count(chosen: Integers, least: int) -> tuple[Features, Integers]:
+        features, having = counter.count(chosen, least)
+        kept = ~np.isin(features, apart, kind="sort")
+        return features[kept], having[kept]
+
+    cells = chooser.choose(cases, count)
+    return cells._replace(traits=chooser.traits(cases, cells, counter.count))
 
 
 class CellChooser:
@@ -135,7 +148,7 @@ class CellChooser:
         A feature that is wanted needs only to pass the floor, and need mark out no name.
         """
         floor, surveyed = self._floor, self._usual.surveyed
-        counted = [group[self._is_counted(cases.patients[group])] for group in cases.groups()]
+        counted = self._counted(cases)
         asked = np.array([max(len(np.unique(cases.patients[each])), 1) for each in counted])
         tallies = [count(each, self._bar.least) for each in counted]
         features, having = map(np.concatenate, zip(*tallies, strict=True))
@@ -163,6 +176,29 @@ class CellChooser:
         kept = np.flatnonzero(having >= self._bar.given(by_chance[rows] * share * sizes[names]))
         passed = every._replace(rows=rows[kept], groups=names[kept], having=scaled[kept])
         return self._rounded(cases, passed._replace(by_chance=by_chance))
+
+    def traits(
+        self,
+        cases: Cases,
+        cells: Cells,
+        count: Callable[[Integers, int], tuple[Features, Integers]],
+    ) -> list[Trait]:
+        """Of the same patients as those cells."""
+
+        def usual(features: Features) -> Floats:
+            notes = self._usual.notes_with(features)
+            return rounded(notes, self._floor) * (notes > 0) / self._usual.surveyed
+
+        sizes, lots = cells.counted * cells.patients, [self._draws(cases, e) for e in (3, 4)]
+        return measure_traits(self._counted(cases), sizes, lots, count, usual, self._floor)
+
+    def _counted(self, cases: Cases) -> list[Integers]:
+        return [group[self._is_counted(cases.patients[group])] for group in cases.groups()]
+
+    def _draws(self, cases: Cases, turn: int) -> Floats:
+        """One for each group, from its lots after those that leave patients out."""
+        groups = [np.unique(cases.patients[each]) for each in cases.groups()]
+        return np.array([self._lots(each).draw(len(each) + turn)[-1] for each in groups])
 
     def _rounded(self, cases: Cases, cells: Cells) -> Cells:
         return cells._replace(having=rounded(cells.having, self._floor))
@@ -204,10 +240,13 @@ def by_condition(cases: Cases, cells: Cells, size: int) -> tuple[Cells, Floats]:
     links = ranges((counts.cumsum() - counts)[cells.groups], counts[cells.groups])
     cell = np.arange(len(cells.groups)).repeat(counts[cells.groups])
     keys, merged = np.unique(cells.rows[cell] * size + condition[links], return_inverse=True)
-    sampled, every = (
-        np.bincount(condition, each[name], size).astype(np.float64)
-        for each in (cells.patients, cells.patients / cases.sampled)
-    )
+
+    def summed(by_name: Floats) -> Floats:
+        return np.bincount(condition, by_name[name], size).astype(np.float64)
+
+    traits = [e._replace(patients=summed(e.patients), sums=summed(e.sums)) for e in cells.traits]
+    every = summed(cells.patients / cases.sampled)
+    cells = cells._replace(patients=summed(cells.patients), traits=traits)
     having = np.bincount(merged, cells.having[cell]).astype(np.float64)
     rows, groups = np.divmod(keys, size)
-    return cells._replace(rows=rows, groups=groups, having=having, patients=sampled), every
+    return cells._replace(rows=rows, groups=groups, having=having), every

@@ -11,20 +11,21 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from concordance.node.search import _scoring
-from concordance.node.search.arithmetic import Floats, Lots, log
+from concordance.node.search.arithmetic import Floats, Lots, exp, log
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.cases import Cases, count_patients, find_cases
 from concordance.node.search.cells import Cells, by_condition, choose_cells
 from concordance.node.search.familiar import as_tuple
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
-from concordance.node.search.likeness import Table, find_lenders, joined
+from concordance.node.search.likeness import Lenders, Table, find_lenders, joined
 from concordance.node.search.linking import OwnModel
 from concordance.node.search.model import Fit, Model, postings_of
 from concordance.node.search.own_conditions import find_own, names_of
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.rates import rarities_of, weigh
+from concordance.node.search.recipes import FOR_VOTES, PLAIN, Recipe
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.node.search.vectors import ENTRY
 from concordance.node.search.weighing import packed_prior
@@ -35,14 +36,14 @@ from concordance.wire.catalogue import Condition
 
 _FEWEST_PATIENTS = 1000
 _FEWEST_LABELLED = 330  # patients, summed over the names
-# The power of a condition's patients in its chance. It is under 1, since other hospitals have other
-# mixes, and less where counts are small and the profiles already count them.
-_PREVALENCE, _PREVALENCE_IF_RARE = 0.85, -0.4
 _UNKNOWN = 0.8  # times the floor: the patients that a condition is given if it has too few
-_NAME_GAIN = 0.1
 _GAIN_IF_RARE = -1.3
-_PROFILE_GAIN, _PROFILE_GAIN_IF_RARE = 0.1, 1.5
-_MOST_SCARCITY = 0.5
+_PROFILE_GAIN, _MOST_PROFILE_GAIN = 0.1, 1.5
+_MOST_SCARCITY, _USUAL_RARITY = 0.5, 0.2
+_MOST_UNKNOWN = (
+    400  # conditions. More share their benefit of the doubt, or they would fill a reply.
+)
+_WELL_LENT = 4  # patients
 _LISTS_DOUBT = 2.2  # a list's rare candidates have no rates of their own, as a catalogue's do
 
 
@@ -75,10 +76,13 @@ class Fitter:
         cases = find_cases(self._index, [each.names for each in self._candidates], self._floor)
         if not (counted := _count(self._index, cases, self._floor, self._shuffle, profiled.size)):
             return profiled
+        recipe = FOR_VOTES if self._index.tests_cells else PLAIN
         names = self._names(counted.lexicon)
-        hints = names._replace(weights=_NAME_GAIN * names.weights)
+        rarities = rarities_of(counted.cells.patients)[names.conditions]
+        gains = recipe.name + recipe.name_if_rare * rarities * rarities
+        hints = names._replace(weights=gains * names.weights)
         # Notes make "chronic" a synonym of whichever illness is most often chronic. Names must not.
-        return profiled._replace(fit=counted.fit(self._names(lexicon_of({})), 1, hints))
+        return profiled._replace(fit=counted.fit(self._names(lexicon_of({})), 1, recipe, hints))
 
     def _profiled(self) -> Model:
         """The model that gives the weights that a list would."""
@@ -118,8 +122,8 @@ def fit_own(index: Index, floor: int, shuffle: int) -> OwnModel | None:
     names = names_of(index, own, cases, floor)
     _, rows, uses = np.unique(names.features, return_inverse=True, return_counts=True)
     by_rarity = names._replace(weights=names.weights * log(len(own) / uses[rows]))
-    fit = counted.fit(by_rarity, _LISTS_DOUBT)
-    return OwnModel(postings_of(*names), float(counted.biases(0)), fit)
+    fit = counted.fit(by_rarity, _LISTS_DOUBT, PLAIN)
+    return OwnModel(postings_of(*names), float(counted.biases(0, PLAIN)), fit)
 
 
 class _Counted(NamedTuple):
@@ -135,21 +139,33 @@ class _Counted(NamedTuple):
         """That of the average patient's condition."""
         return float((rarities_of(self.patients) * self.patients).sum() / self.patients.sum())
 
-    def biases(self, patients: ArrayLike) -> Floats:
-        power = _PREVALENCE + _PREVALENCE_IF_RARE * self.rarity
+    def biases(self, patients: ArrayLike, recipe: Recipe) -> Floats:
+        power = recipe.prevalence + recipe.prevalence_if_rare * self.rarity
         return power * log(np.maximum(patients, _UNKNOWN * self.floor))
 
-    def fit(self, names: Table, doubt: float, *more_weights: Table) -> Fit:
-        table, scales, slopes = weigh(self.cells, find_lenders(self.cells, names))
+    def doubts(self, lenders: Lenders, recipe: Recipe) -> Floats:
+        """What each condition's bias gains from how little is known of it."""
+        is_unknown, lent = self.cells.patients == 0, sum(lenders.worth.T)
+        unlent = rarities_of(self.cells.patients) * _WELL_LENT / (_WELL_LENT + lent)
+        times = 1 / exp(-recipe.unknown * is_unknown - recipe.unlent * unlent)
+        return log(1 + (times - 1) * _MOST_UNKNOWN / max(is_unknown.sum(), _MOST_UNKNOWN))
+
+    def fit(self, names: Table, doubt: float, recipe: Recipe, *more_weights: Table) -> Fit:
+        lenders = find_lenders(self.cells, names)
+        table, scales, slopes = weigh(self.cells, lenders, recipe)
+        table = joined([table, *more_weights])
+        usual, own = exp(-recipe.flatness * np.array([_USUAL_RARITY, self.rarity]))
+        table, slopes = table._replace(weights=own / usual * table.weights), own / usual * slopes
         lengths = Table(self.cells.vocabulary, np.full(len(scales), len(slopes)), scales)
+        biases = self.biases(self.patients, recipe) + self.doubts(lenders, recipe)
         # Profiles hold rarer words than cells do, which matters where most conditions are rare.
         scarcity = min(doubt * self.rarity * self.rarity, _MOST_SCARCITY)
         return Fit(
             self.lexicon,
-            weights=postings_of(*joined([table, *more_weights, lengths])),
-            baselines=np.array([self.biases(self.patients), slopes], np.float32).tobytes(),
+            weights=postings_of(*joined([table, lengths])),
+            baselines=np.array([biases, slopes], np.float32).tobytes(),
             gain=1 + _GAIN_IF_RARE * scarcity,
-            profile_gain=_PROFILE_GAIN + _PROFILE_GAIN_IF_RARE * scarcity,
+            profile_gain=min(_PROFILE_GAIN + recipe.profile_if_rare * scarcity, _MOST_PROFILE_GAIN),
         )
 
 

@@ -40,6 +40,7 @@ class Lenders(NamedTuple):
 
     conditions: Integers
     worth: Floats  # in patients
+    likeness: Floats  # the share of its lender's trust that each worth is
 
 
 def find_lenders(cells: Cells, names: Table) -> Lenders:
@@ -54,7 +55,7 @@ def find_lenders(cells: Cells, names: Table) -> Lenders:
 
     trust = _ENOUGH_PATIENTS * patients / (_ENOUGH_PATIENTS + patients)
     count = min(_LENDERS, size)
-    lenders = Lenders(np.zeros((size, count), np.int64), np.zeros((size, count)))
+    lenders = Lenders(np.zeros((size, count), np.int64), *np.zeros((2, size, count)))
     for condition, (marked, named) in enumerate(zip(by_marks, by_names, strict=True)):
         likeness = (marked + _NAME_SHARE * named) / (marked[condition] + _NAME_SHARE)
         likeness[condition] = likeness[patients == 0] = 0
@@ -63,6 +64,7 @@ def find_lenders(cells: Cells, names: Table) -> Lenders:
         squares = likeness[rows] * likeness[rows]
         lenders.conditions[condition, : len(rows)] = rows
         lenders.worth[condition, : len(rows)] = trust[rows] * squares * squares / squares[:1]
+        lenders.likeness[condition, : len(rows)] = squares * squares / squares[:1]
     return lenders
 
 

@@ -5,7 +5,7 @@ theirs toward the hospital's. A count that the floor hides is taken at its expec
 as 0. And a feature that repeats another, as a pair may repeat its words, has a smaller *scale*.
 
 The constants are the same in every hospital. Fitting them to patients would let an admin read a
-diagnosis from them. journal/counted-scorer.md says how they were chosen.
+diagnosis from them. journal/counted-scorer.md says how they were chosen, and recipes.py has more.
 """
 
 from typing import NamedTuple
@@ -15,7 +15,9 @@ import numpy as np
 from concordance.node.search.arithmetic import Floats, Integers, exp, log
 from concordance.node.search.cells import Cells
 from concordance.node.search.likeness import Lenders, Table, joined
-from concordance.node.search.wording import halves_of, rows_in, words_of
+from concordance.node.search.recipes import Recipe
+from concordance.node.search.traits import ratios_of
+from concordance.node.search.wording import halves_of, is_affirmed, is_past, rows_in, words_of
 
 _BORROWED_PATIENTS = 9.0  # what its look-alikes' rates are worth to a condition
 _ORDINARY_PATIENTS = 4.0  # and the hospital's to those
@@ -24,7 +26,8 @@ _FEW = 20  # patients, at which a condition is half rare
 _NEGLIGIBLE = 0.2  # a smaller logarithm of a ratio of rates is dropped
 _CELLS_AT_ONCE = 100_000
 # A slope falls with how many features a condition has, and rises with how little is known of it.
-_IF_WORDY, _IF_RARE = 1.15, 0.08
+_IF_WORDY = 1.15
+_LEAST_WORD_GAIN, _TYPICAL_RATE = 0.3, 0.05
 # A scale, and how its logarithm changes with the traits in `scales_of`.
 _SCALE, _IF_USUAL, _IF_PAIRED, _IF_BOUND, _IF_IMPLIED = 1.6, 0.05, 0.6, 0.7, 0.8
 
@@ -42,13 +45,19 @@ def rarities_of(patients: Floats) -> Floats:
     return _FEW / (_FEW + patients)
 
 
-def weigh(cells: Cells, lenders: Lenders) -> Weights:
+def weigh(cells: Cells, lenders: Lenders, recipe: Recipe) -> Weights:
     """The cells' groups must be conditions."""
     scales, background = scales_of(cells), cells.background()
     rarities = rarities_of(cells.patients)
     strays = (_STRAY + _STRAY_IF_RARE * rarities)[:, None]
     found = [Table(cells.vocabulary[:0], cells.groups[:0], scales[:0])]
     totals = np.full((2, len(strays)), 1e-9)
+    is_said = is_affirmed(cells.vocabulary)
+    is_pair = is_said & (words_of(cells.vocabulary)[0] > 0)
+    of_words = np.maximum(recipe.word + recipe.word_if_usual * log(cells.usual), _LEAST_WORD_GAIN)
+    gains = np.select(
+        [is_pair, is_said, is_past(cells.vocabulary)], [recipe.pair, of_words, recipe.past], 1
+    )
     step = max(_CELLS_AT_ONCE // len(strays), 1)
     for first in range(0, len(scales), step):
         some = slice(first, first + step)
@@ -57,9 +66,19 @@ def weigh(cells: Cells, lenders: Lenders) -> Weights:
         totals += [(each * scales[some]).sum(axis=1) for each in (rates, ordinary + stray)]
         ratios = log(rates / (ordinary + stray))
         conditions, rows = np.nonzero(np.abs(ratios) > _NEGLIGIBLE)
-        weights = ratios[conditions, rows] * scales[some][rows]
-        found.append(Table(cells.vocabulary[some][rows], conditions, weights))
-    slopes = _IF_WORDY * log(totals[1] / totals[0]) + _IF_RARE * rarities
+        ratios, rises = ratios[conditions, rows], (rates - stray)[conditions, rows] + _TYPICAL_RATE
+        rows += first
+        ratios *= gains[rows] * np.where(is_said[rows] & (ratios < 0), recipe.against, 1)
+        typical = log(rises / (background[rows] + _TYPICAL_RATE)) * is_pair[rows]
+        weights = (ratios + recipe.typical_pair * typical) * scales[rows]
+        found.append(Table(cells.vocabulary[rows], conditions, weights))
+    for trait in cells.traits:
+        ratios = ratios_of(trait, lenders.conditions, lenders.likeness)
+        conditions, rows = np.nonzero(np.abs(ratios) > _NEGLIGIBLE / 2)
+        found.append(
+            Table(trait.features[rows], conditions, recipe.trait * ratios[conditions, rows])
+        )
+    slopes = _IF_WORDY * log(totals[1] / totals[0]) + recipe.slope_if_rare * rarities
     return Weights(joined(found), scales, slopes)
 
 

@@ -25,7 +25,12 @@ from concordance.node.search.index import Features, Index
 from concordance.node.search.slips import find_slips
 from concordance.node.search.survey import Survey
 from concordance.node.search.wording import is_affirmed, words_of
-from concordance.reading.meanings import fixed_meanings, lexicon_of
+from concordance.reading.meanings import (
+    fixed_meanings,
+    lexicon_of,
+    marked_numbers,
+    wording_meanings,
+)
 
 _SURVEYED_TERMS = 15_000_000
 _MOST_COMPARED = 4000  # features, in each round
@@ -67,6 +72,8 @@ def learn_lexicon(index: Index, floor: int) -> bytes:
     """For wording.py. It depends on no catalogue, and on no word that is under the floor."""
     survey = Survey(index, _SURVEYED_TERMS)
     meanings, possible = find_slips(index, survey, floor, _common_from(floor))
+    given = wording_meanings() if index.tests_cells else {}
+    meanings = {word: given.get(meant, meant) for word, meant in meanings.items()} | given
     for of_pairs in (False, True, True):
         company = _company(survey, lexicon_of(meanings), floor, of_pairs)
         matches = _alike_in_pairs(company) if of_pairs else _alike_words(company, possible)
@@ -76,7 +83,7 @@ def learn_lexicon(index: Index, floor: int) -> bytes:
                 taken.setdefault(taker, giver)
         meanings = {word: taken.get(meant, meant) for word, meant in meanings.items()} | taken
     index.page_out()
-    return lexicon_of(meanings)
+    return lexicon_of(meanings | marked_numbers() if given else meanings)
 
 
 def _common_from(floor: int) -> int:

@@ -18,6 +18,14 @@ static size_t loose_features(const Corpus *text, size_t start, size_t end, Lexic
         uint8_t marks = text->marks[at];
         uint64_t word = meaning_of(lexicon, text->terms[at] >> 1);
         uint64_t sense = senses[Py_MAX(from_earlier(marks), from_later(marks))] << SENSE_SHIFT;
+        if (word & MAY_BE_AGE && is_age(text->terms + start, text->marks + start, at - start, end - start, lexicon)) {
+            if (clauses)
+                clauses[count] = ++clause;
+            features[count] = sense | (word ^ MAY_BE_AGE ^ 1);
+            count += sense >> SENSE_SHIFT == AFFIRMED;
+            word = JOINER;
+        }
+        word = word == OF_AGE ? JOINER : word & ~MAY_BE_AGE;
         if (!sense || word == JOINER || marks & BREAK)
             its_sense = 0, clause++;
         if (!sense || word <= JOINER || (sense == its_sense && word == before))

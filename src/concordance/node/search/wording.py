@@ -4,8 +4,11 @@ They are looser than a profile's, so that a question needn't be worded as the no
 first gives each word its meaning: synonyms share one, and so do numbers of about the same size. A
 feature is one meaning or two in a row, with a sense: affirmed, past or denied. A pair counts in
 either order and across little words, so "pain in the knee" is "knee pain". What is said of a
-relative, or of what might happen, counts for nothing.
+relative, or of what might happen, counts for nothing. Where the lexicon marks numbers, an age is a
+feature by itself.
 """
+
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -27,9 +30,20 @@ def halves_of(pairs: Features) -> list[Features]:
     return [pairs >> 62 << 62 | each.astype(np.uint64) for each in words_of(pairs)]
 
 
+def affirmed(meanings: Sequence[int]) -> Features:
+    """The feature of each, by itself."""
+    return np.array(meanings, np.uint64) | np.uint64(1 << 62)
+
+
 def is_affirmed(features: Features) -> np.ndarray:
     """As opposed to past or denied."""
     found: np.ndarray = features >> 62 == 1
+    return found
+
+
+def is_past(features: Features) -> np.ndarray:
+    """As opposed to affirmed or denied."""
+    found: np.ndarray = features >> 62 == 2
     return found
 
 
