@@ -80,7 +80,7 @@ def test_a_condition_that_nobody_has_is_not_excluded(tmp_path):
     ranker = scorer_of(tmp_path, hospital()).for_catalogue(conditions)
     *known, relative, unheard_of = chances(ranker, "podagra")
     assert known[1] > 10 * max(relative, unheard_of) and min(relative, unheard_of) > 0.005
-    # The one that has no look-alike gets more benefit of the doubt, but only the other's sign tells.
+    # Having no look-alike earns more benefit of the doubt, but the sign favours the relative.
     *_, relative_if_not, unheard_of_if_not = chances(ranker, "pallor")
     assert relative / unheard_of > 2 * relative_if_not / unheard_of_if_not
 

@@ -34,10 +34,12 @@ def phrases(shown, condition="syphilis"):
 
 @pytest.mark.parametrize("coded", [False, True])
 def test_counts_are_near_the_true_rates(tmp_path, coded):
-    shown = counts(tmp_path, [], others=hospital(coded))
-    gout = phrases(shown, "gout")
-    assert gout["podagra"].count / gout["podagra"].of == pytest.approx(0.7, abs=0.12)
-    assert gout["aura"].count / gout["aura"].of == pytest.approx(0.35, abs=0.1)
+    """One table's cells are rounded by lot in steps of over a tenth, so this takes eight."""
+    nights = [counts(tmp_path, ["well"] * night, others=hospital(coded)) for night in range(8)]
+    for sign, rate in ("podagra", 0.7), ("aura", 0.35):
+        cells = [phrases(each, "gout")[sign] for each in nights]
+        assert sum(each.count / each.of for each in cells) / 8 == pytest.approx(rate, abs=0.08)
+    gout = phrases(shown := nights[0], "gout")
     usual = phrases(shown, None)["podagra"]
     assert usual.count / usual.of == pytest.approx((0.7 + 0.35 + 4 * 0.08) / 6, abs=0.05)
     assert "gout" not in gout and not phrases(shown)

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from concordance.client.errors import Refusal
+from concordance.hub.guide import spool
 from concordance.hub.guide.pulling import Puller
 from concordance.hub.guide.shown import ShownCases
 from concordance.node.giving import NO_TABLE, Giver
@@ -98,3 +99,16 @@ def test_a_first_guide_with_no_counts_spends_no_secret_and_waits_little_for_a_li
             assert time.monotonic() - began_s < 150
         found = client.calibrate(first(network, guide=True)).guide
         assert found.is_used and found.secret_cases == 667 * 5 // 7
+
+
+def test_tables_come_for_one_service_after_another_has_begun_and_leave_no_file(
+    network, monkeypatch
+):
+    with monkeypatch.context() as patched:
+        patched.setattr(Puller, "givers", lambda *_: {})
+        for service in "default", "other":
+            with network.client("hub-0") as client, pytest.raises(Refusal, match="No node was"):
+                client.calibrate(first(network, guide=True), service=service)
+    with network.client("hub-0") as client:
+        assert client.calibrate(first(network, guide=True)).guide.is_used
+    assert not (network.cluster.config("hub-0").data_dir / spool.FOLDER).exists()

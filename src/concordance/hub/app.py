@@ -34,6 +34,7 @@ from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.table_files import TableFiles
 from concordance.hub.epochs.tables import Tables
 from concordance.hub.faults import Duty, keep_going
+from concordance.hub.guide.pulling import Puller
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.routes import Routes
@@ -143,10 +144,11 @@ class Hub:
         outages = Outages(epochs, links, peers)
         suspending = Suspending(epochs, links, outages, orders)
         shown = ShownCases(config.data_dir, secret, peers)
+        puller = Puller(links, config.data_dir)
         giving = Giving(orders, tokens, currency)
 
         def service(own: ServiceEpochs, calibrators: Mapping[str, Calibrator]) -> Service:
-            shared = links, fanout, confirmations, shown, giving
+            shared = links, fanout, confirmations, shown, puller, giving
             calibrator = Calibrator(config, orders, own, *shared, calibrators)
             return Service(
                 own,

@@ -47,6 +47,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import epoch_seen
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
+from concordance.hub.guide.pulling import Puller
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.giving import Giving
@@ -83,6 +84,7 @@ class Calibrator:
         fanout: Fanout,
         confirmations: ConfirmationStore,
         shown: ShownCases,
+        puller: Puller,
         giving: Giving,
         every: Mapping[str, "Calibrator"],
     ) -> None:
@@ -92,7 +94,7 @@ class Calibrator:
         self._shown = shown
         self._planner = Planner(config, orders, epochs, links, confirmations)
         self._epochs = epochs
-        self._scorer = Scorer(epochs, links, fanout, shown)
+        self._scorer = Scorer(epochs, links, fanout, shown, puller)
         self._proposer = Proposer(epochs, links)
         self._links = links
         self._fanout = fanout

@@ -68,11 +68,16 @@ class Scorer:
     """Sends a plan's cases to the nodes, and makes a calibration of their replies."""
 
     def __init__(
-        self, epochs: ServiceEpochs, links: NodeLinks, fanout: Fanout, shown: ShownCases
+        self,
+        epochs: ServiceEpochs,
+        links: NodeLinks,
+        fanout: Fanout,
+        shown: ShownCases,
+        puller: Puller,
     ) -> None:
         self._epochs, self._tables = epochs, epochs.tables
         self._links, self._fanout, self._shown = links, fanout, shown
-        self._puller = Puller(links)
+        self._puller = puller
 
     @asynccontextmanager
     async def scored(

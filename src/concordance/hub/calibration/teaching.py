@@ -13,10 +13,11 @@ from concordance.hub.calibration.planning import Plan
 from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases.identity import every_case, with_ids
 from concordance.hub.epochs.tables import Tables
-from concordance.hub.guide.planning import Cases, Guides, Lesson, Terms, planned, taught
+from concordance.hub.guide.planning import Cases, Guides, Lesson, Terms, planned
 from concordance.hub.guide.pulling import Puller
 from concordance.hub.guide.retold import retold
 from concordance.hub.guide.shown import NEVER, ShownCases
+from concordance.hub.guide.spool import taught_from
 from concordance.hub.refusal import HubRefusal
 
 log = logging.getLogger(__name__)
@@ -104,8 +105,8 @@ class Teaching:
         self, cases: Cases, lesson: Lesson, check_caller: Callable[[], None]
     ) -> Guide | str:
         log.info("asking for tables of counts, for a guide")
-        tables = await self._puller.tables(self._plan.panel, check_caller)
-        guide = await self._tables.compute(taught, cases, lesson, tables)
+        async with self._puller.tables(self._plan.panel, check_caller) as files:
+            guide = await self._tables.compute(taught_from, cases, lesson, files)
         if guide is None:
             return _NO_COUNTS
         if lesson.has_secrets or cases.first_ms is None:
