@@ -74,6 +74,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The fitted scorer: a model for each catalogue, within the privacy rules](fitted-scorer.md)
 - [Second designs for the fitted scorer](refitting.md)
 - [The counted scorer: synonyms, look-alikes, and no descent](counted-scorer.md)
+- [A better scorer with nothing shared](unshared-scorer.md)
 - [A hospital's table of counts](tables.md)
 - [The scorer on text that it was not tuned for](scorer-workloads.md)
 - [Snoopers on a fitted model](fitted-snoopers.md)

@@ -73,13 +73,12 @@ A synthetic hospital of 2 million notes made its table in 84 s on a core that it
 
 ## What is open
 
-- **Many tables.** Lots are new for each snapshot, so a hub that pulls a table every night can average them away. Lots that stayed would show
+- **Many tables.** Lots are new for each snapshot, so a hub that pulls a table every night could average them away. It now gets [four a year](#four-a-year), so that takes years. Lots that stayed would show
   just which group had changed. [Neither simple fix is safe](#two-fixes-for-many-tables).
 - **Replies may leak more than was measured.** The first row above is a fit's rules, on phrases. Nobody has yet read a fit's cells back from
   its replies and given them to this snooper, alone or beside a table.
-- **The unshared scorer has not won back the cost of its bar.** Two ideas were tried on the six hospitals, by the proxies of
-  [the counted scorer](counted-scorer.md), from 1.868 / 24.9 / 65. Keeping every number and sex in the vocabulary gave 1.871 / 25.5 / 69.
-  Skipping fillers changed nothing, but that trial spared any filler that had a learnt synonym, which may have been most of them.
+- **Blurring still costs the guide about a fifth.** A row of under 30 patients is worth about one, and each wording of a finding meets the bar alone.
+  Joining a hospital's own synonyms before the bar, and giving the means of age and sex as [its fit has them](unshared-scorer.md), are untried.
 
 ## Two fixes for many tables
 
@@ -107,3 +106,22 @@ reasoned, and not built, because two ordinary events need a table that is not th
 new patients come in only by twentieths. Number patients by that list, so that the lots repeat for any catalogue. After a removal, draw new
 lots, but only once or twice for each list, and then give none. The snooper must first show how many draws stay under 29%: eight gave 28.4%
 across one patient in 20, and 33.6% across one. With so few tables, steps of 10 might do.
+
+## Four a year
+
+A node now gives the tables of four snapshots in a year, and then none. Hubs pull tables only to teach a new guide, and a trial's guide is kept
+for the calibration that follows, so few should need more. It needs no list of notes, and no rule for exclusions or new catalogues: more tables of
+one snapshot have the same lots. The sixteen tables that gave 33.6% now take three years, across which no hospital changes by only one
+patient. The known issue stays, since nothing bounds the sum over many years.
+
+Noise that is keyed to the cell was not built. It is the second row of the table above: what never averages out shows each change exactly.
+
+## Faults of the pull and the build
+
+| Fault | Now |
+|---|---|
+| A first `--guide` with no counts spent the cases' secrecy | It is refused before any node sees a case |
+| With few givers, one liar held the pull for ten minutes | Two minutes, beyond twice the honest nodes' time. Under that, an honest hospital of 2 million notes would be dropped. |
+| Eight liars' tables of 28 MB took a build to 110 s and 4.3 GB | 59 s and 2.4 GB, where honest ones took 37 s and 0.8 GB, in one run each on shared cores. Bounding only the rows left 3.0 GB, so outsized tables are cut too. |
+| With 250 large hospitals the hub held 3.5 GB of tables, and froze while it pickled them | Each piece goes to its disk, and the worker maps the files. That was not run again at that size. |
+| Each service made a puller, and only the last one heard the nodes | There is one for a hub |

@@ -46,7 +46,7 @@ class Spool:
 
 def taught_from(cases: Cases, lesson: Lesson, files: Sequence[Path | None]) -> Guide | None:
     """As `taught`, for the worker."""
-    return taught(cases, lesson, [each and _mapped(each) for each in files])
+    return taught(cases, lesson, [_mapped(each) if each else None for each in files])
 
 
 def _mapped(file: Path) -> bytes:

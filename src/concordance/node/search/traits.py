@@ -59,7 +59,7 @@ def measure_traits(
     floor: int,
 ) -> list[Trait]:
     """Each group has its counted cases, about how many patients those are, and two lots."""
-    shown = np.flatnonzero(sizes >= _FEWEST * floor)
+    shown = np.flatnonzero(sizes >= _FEWEST * floor).tolist()
     tallies, traits = [count(groups[each][:_MOST_CASES], 1) for each in shown], []
     for turn, meanings in enumerate((ages(), sexes())):
         features, values = (
