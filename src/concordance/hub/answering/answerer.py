@@ -6,6 +6,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec import Raw, msgpack
+
 from concordance.hub.answering.bridging import Crossing, list_of, rule_for
 from concordance.hub.answering.candidates import (
     Choices,
@@ -39,7 +41,7 @@ from concordance.wire.api import (
 
 UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
 _MAX_ATTEMPTS = 3
-_NO_SET = Concluded(b"", 0, [], [], None, [])
+_NO_SET = Concluded(b"", 0, [], Raw(msgpack.encode([])), 0, None, [])
 
 Observer = Callable[[PreparedEpoch, Asked, Outcome], None]
 
@@ -189,7 +191,7 @@ class Answerer:
                     list(outcome.counted) if outcome else [],
                     concluded.kept,
                     None if choices.asked or choices.named is None else sorted(choices.named),
-                    len(concluded.not_excluded),
+                    concluded.not_excluded_count,
                     advice=concluded.advice,
                     unproven=question.lack_of_proof is not None,
                     bridged=list(bridged),
@@ -197,7 +199,7 @@ class Answerer:
                     question_id=outcome.id if outcome else 0,
                     unweighed=[each.text for each in choices.unweighed] if outcome else [],
                 ),
-                concluded.not_excluded,
+                concluded.not_excluded.copy(),  # or it would keep a helper's whole report
                 epoch.calibration.catalogue,
             )
 

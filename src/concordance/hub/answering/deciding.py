@@ -20,6 +20,7 @@ from concordance.hub.answering.candidates import (
 )
 from concordance.hub.answering.details import with_details
 from concordance.hub.answering.long_lists import as_kept, within_proof
+from concordance.hub.audit.blocks import stored_form
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import refuse_identifiers
 from concordance.reading.questions import Read
@@ -76,7 +77,8 @@ class Concluded(Struct, array_like=True, tag=1, gc=False):
     draft: bytes  # the `Answer` in JSON, with no id
     listed: int  # how many `answers` it has
     kept: list[int]
-    not_excluded: list[int]
+    not_excluded: msgspec.Raw  # as a summary stores them, since they may be thousands
+    not_excluded_count: int
     advice: Advice | None
     own: Kept  # the set of the epoch's own rule
 
@@ -139,5 +141,13 @@ class Concluding(Struct, array_like=True, tag=1, gc=False):
         if choices.unweighed:
             answer.answers += as_kept(choices.unweighed, are_shortlisted=self.details)
             answer.exact = False
-        places = [at for at, _ in decision.kept], [at for at, _ in not_excluded]
-        return Concluded(_encode(answer), len(answer.answers), *places, advice, own.kept)
+        stored = stored_form([at for at, _ in not_excluded], choices.asked, choices.named)
+        return Concluded(
+            _encode(answer),
+            len(answer.answers),
+            [at for at, _ in decision.kept],
+            msgspec.Raw(msgspec.msgpack.encode(stored)),
+            len(not_excluded),
+            advice,
+            own.kept,
+        )

@@ -10,7 +10,7 @@ so that it can be read without any epoch. Each later one lists summaries from a 
 
 import secrets
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import accumulate, groupby
 from operator import sub
@@ -84,24 +84,34 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
         )
 
 
-def summary_of(entry: AuditEntry, not_excluded: Sequence[int] | None) -> StoredSummary:
-    """What came back to the caller, which leaves out whatever their list hid."""
-    listed = None if entry.listed is None else set(entry.listed)
+def stored_form(
+    places: Sequence[int], candidates: Sequence[str], listed: Collection[int] | None
+) -> list[int | str]:
+    """As a summary has these, less whatever the caller's list hid."""
+    if candidates:
+        return [candidates[place] for place in places]
+    shown = places if listed is None else [*filter(set(listed).__contains__, places)]
+    return list(map(sub, shown, [0, *shown]))
 
-    def stored(places: Sequence[int]) -> list[int | str]:
-        if entry.candidates:
-            return [entry.candidates[place] for place in places]
-        shown = places if listed is None else [place for place in places if place in listed]
-        return list(map(sub, shown, [0, *shown]))
 
+def summary_of(
+    entry: AuditEntry, not_excluded: Sequence[int] | msgspec.Raw | None
+) -> StoredSummary:
+    """What came back to the caller.
+
+    `not_excluded` may be its `stored_form`, encoded. The summary is then fit only to be encoded.
+    """
+    terms, stored = (entry.candidates, entry.listed), cast("list[int | str] | None", not_excluded)
+    if not (not_excluded is None or isinstance(not_excluded, msgspec.Raw)):
+        stored = stored_form(not_excluded, *terms)
     return StoredSummary(
         entry.answer_id,
         entry.time_ms,
         entry.caller,
         entry.epoch,
         bytes.fromhex(entry.question_hash),
-        [*stored(entry.kept), *entry.unweighed],
-        None if not_excluded is None else stored(not_excluded),
+        [*stored_form(entry.kept, *terms), *entry.unweighed],
+        stored,
         unproven=entry.unproven,
     )
 

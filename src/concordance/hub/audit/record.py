@@ -112,7 +112,10 @@ class Audit:
             raise self._refusal()
 
     def add(
-        self, entry: AuditEntry, not_excluded: Sequence[int], catalogue: Catalogue | None
+        self,
+        entry: AuditEntry,
+        not_excluded: Sequence[int] | msgspec.Raw,
+        catalogue: Catalogue | None,
     ) -> None:
         """Queues an answer's record without waiting."""
         summary = summary_of(entry, not_excluded)

@@ -12,6 +12,7 @@ import os
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 from concordance.durable import write_durably
@@ -24,6 +25,7 @@ from concordance.wire.channel import QUIET_TICKS, TICK_S
 
 NOTE_FILE = "behind"  # in `data_dir`
 _EVERY_S = 0.1
+_TICKS_BETWEEN_LOOKS = 5  # while all is well and nobody asks, since `lag` holds the loop up
 _NOTICE_S = (QUIET_TICKS + 2) * TICK_S  # for a hub to notice that it has just been cut off
 _INDEX_S = 2.5  # as long, and for the others to index the last summaries of a hub that has died
 _REPLY_S = 10.0
@@ -43,8 +45,11 @@ async def keep_note(
     `is_rolled_back` blocks, and is called only when a backup asks.
     """
     path, found, is_asked = data_dir / NOTE_FILE, "", False
-    while True:
+    for tick in count():
+        await asyncio.sleep(to_next_tick_s(_EVERY_S) if tick else 0)
         noted = await asyncio.to_thread(_read, path)
+        if noted == "" and not is_asked and tick % _TICKS_BETWEEN_LOOKS:
+            continue
         is_asked |= noted == _NO_REPLY  # until it is answered in full, though a lag is noted first
         with suppress(OSError, DiskError, HubRefusal):  # the hub's alerts report these
             if is_asked and not lag():
@@ -58,7 +63,6 @@ async def keep_note(
                 if not (cause or orders.entries or has_orders_file(data_dir)):
                     await disk.write(orders.write_empty)  # or that would be like a lost file
                 await disk.write(write_durably, path, cause.encode())
-        await asyncio.sleep(to_next_tick_s(_EVERY_S))
 
 
 def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
