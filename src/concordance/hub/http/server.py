@@ -4,9 +4,10 @@ import asyncio
 import ipaddress
 import resource
 import socket
+import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache
 
 from concordance.hub.http.bodies import as_problem
 from concordance.hub.http.connection import Application, Connection, Reception, Shared, last_reply
@@ -54,9 +55,7 @@ class Server:
         # Nearly a fifth of the descriptors stay free for links and files.
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         # A refusal over TLS would need the handshake, for which there is no time.
-        refusal: Callable[[], bytes] = (
-            bytes if certificate else partial(last_reply, as_problem(overloaded()))
-        )
+        refusal: Callable[[], bytes] = bytes if certificate else _plain_refusal
         queue = FairQueue()
         self._door = Door(acceptor, queue, min(_MOST_AT_THE_DOOR, descriptors // 16), refusal)
         self._shared = Shared(
@@ -72,7 +71,7 @@ class Server:
     async def serve_until(self, stopping: asyncio.Event) -> None:
         """Then stop listening, and finish the requests in progress."""
         async with asyncio.TaskGroup() as tasks:
-            accepting = tasks.create_task(self._door.run(self._let_in))
+            accepting = tasks.create_task(self._door.run(self._let_in, self._is_serving))
             await stopping.wait()
             accepting.cancel()
         await asyncio.gather(*self._opening)
@@ -84,6 +83,9 @@ class Server:
             reply.cancel()
         for connection in list(self._connections):
             connection.abort()
+
+    def _is_serving(self) -> bool:
+        return bool(self._opening or self._shared.replies or self._shared.queue.has_requests)
 
     def _let_in(self, accepted: socket.socket, address: str) -> None:
         # Cancelled, uvloop would close the connection without telling its protocol.
@@ -98,6 +100,15 @@ class Server:
             await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, accepted)
             self._connections.add(connection)
             connection.closed.add_done_callback(lambda _: self._connections.discard(connection))
+
+
+def _plain_refusal() -> bytes:
+    return _refusal_dated(int(time.time()))
+
+
+@lru_cache(1)
+def _refusal_dated(now_s: int) -> bytes:
+    return last_reply(as_problem(overloaded()))
 
 
 def is_loopback(address: str) -> bool:
