@@ -11,6 +11,7 @@ from typing import TypeVar
 from concordance.client.errors import NotSent, Overloaded, Refusal, Unreachable
 from concordance.client.lagging import Lagging
 from concordance.client.liveness import WatchedHub
+from concordance.client.nearness import Nearness
 from concordance.client.profile import Profile, check_url
 from concordance.client.racing import Failure, Race, most_telling
 from concordance.client.restraint import Restraint
@@ -30,13 +31,14 @@ _NEVER_S = 365 * 86_400.0
 
 
 class Hubs:
-    """Keeps the hubs in order of health. The healthiest take turns."""
+    """Keeps the hubs in order of health. The healthiest, and then the nearest, take turns."""
 
     def __init__(self, profile: Profile) -> None:
         self.transport = Transport(profile.ca_file)
         self._hubs = [WatchedHub(url, self.transport) for url in dict.fromkeys(profile.hubs)]
         self._by_url = {hub.url: hub for hub in self._hubs}  # and any replica that one has named
         self._lagging = Lagging(self._hubs)
+        self._nearness = Nearness(self._hubs)
         self._restraint = lru_cache(_MOST_RESTRAINTS)(lambda token, path: Restraint())
         self._turn = random.randrange(len(self._hubs))  # or short-lived clients share one hub
 
@@ -46,7 +48,7 @@ class Hubs:
             await hub.close()
         await self.transport.close()
 
-    def _in_order(self, lagging: Mapping[Hashable, int] | None = None) -> list[WatchedHub]:
+    def _in_order(self, lagging: Mapping[Hashable, float] | None = None) -> list[WatchedHub]:
         standings = [(hub.standing(), lagging[hub] if lagging else 0) for hub in self._hubs]
         ranked, best = self._hubs, standings.count(min(standings))
         if best < len(ranked):
@@ -72,7 +74,9 @@ class Hubs:
 
     async def ask(self, request: Request, kind: type[Body], hedge_after_s: float) -> Body:
         """As `any`, for a question. Their waits are alike, so they show which hub lags."""
-        hubs = self._in_order(self._lagging.standings())
+        far = self._nearness.too_far(hub for hub in self._hubs if not hub.standing())
+        hubs = self._in_order(self._lagging.standings(far))
+        self._nearness.note_asked(hubs[0])
         has_others = self._lagging.has_any_out()  # a lone question adds little load
         restraint = self._restraint(request.token, request.path)
         request.unsent = await restraint.let_go(
@@ -91,7 +95,10 @@ class Hubs:
         finally:
             self._lagging.note_ended(hubs[0])
         restraint.note_answer()
-        self._lagging.note_wait(hubs[0], time.monotonic() - started_s, race.winner is hubs[0])
+        wait_s = time.monotonic() - started_s
+        self._lagging.note_wait(hubs[0], wait_s, race.winner is hubs[0])
+        if race.winner is hubs[0]:
+            self._nearness.note_answer(hubs[0], wait_s, self.transport.busy.get(hubs[0].url))
         return race.value if isinstance(race.value, kind) else decode(body, kind)
 
     async def choose(self, request: Request, lack: Callable[[bytes], int]) -> WatchedHub:

@@ -8,7 +8,7 @@ Those answers take a while to come. Until then the hub is *crowded*, with far mo
 import math
 import time
 from collections import deque
-from collections.abc import Hashable, Iterable
+from collections.abc import Container, Hashable, Iterable
 from statistics import median
 
 _KEPT = 9
@@ -29,12 +29,16 @@ class Lagging:
         self._out = dict.fromkeys(self._waits_s, 0)
         self._questions = 0
 
-    def standings(self) -> dict[Hashable, int]:
-        """Call once for each question. Lower is better: sound or due a trial, crowded, lagging."""
+    def standings(self, far: Container[Hashable] = ()) -> dict[Hashable, float]:
+        """Call once for each question.
+
+        Lower is better: sound or due a trial, `far`, crowded, lagging. A hub that is far has few
+        questions out, and so is no measure for the others.
+        """
         self._questions += 1
-        fewest = min(count for hub, count in self._out.items() if hub not in self._left)
-        most = _TIMES_THE_BEST * fewest + _MARGIN_OF_QUESTIONS
-        standings = {hub: int(count > most) for hub, count in self._out.items()}
+        counts = (n for hub, n in self._out.items() if hub not in self._left and hub not in far)
+        most = _TIMES_THE_BEST * min(counts, default=math.inf) + _MARGIN_OF_QUESTIONS
+        standings = {hub: int(count > most) or (hub in far) / 2 for hub, count in self._out.items()}
         for hub, (question, until_s) in self._left.items():
             if self._questions < question and time.monotonic() < until_s:
                 standings[hub] = 2

@@ -21,13 +21,14 @@ from concordance.client.errors import ConnectionBroke, NotSent, Unreachable, ref
 from concordance.client.pacing import KEEP_ALIVE_S, Pacer
 from concordance.client.profile import ProfileError
 from concordance.wire.api import PREFER_PROCESSING, Answer, AnswerOrLeads, Leads, Problem
-from concordance.wire.calls import CALL_HEADER, QUESTION_HEADER, UNSENT_HEADER
+from concordance.wire.calls import BUSY_HEADER, CALL_HEADER, QUESTION_HEADER, UNSENT_HEADER
 from concordance.wire.keepalive import keep_alive
 
 Body = TypeVar("Body")
 Reply = tuple[int, bytes]  # the status and the body
 
 _STRAY = f"a proxy sent another request's reply, or dropped the header {CALL_HEADER}"
+_PERCENTAGES = {str(each): each / 100 for each in range(101)}
 # The event loop holds its tasks only weakly.
 _keepers: set[asyncio.Task[None]] = set()
 
@@ -56,6 +57,7 @@ class Transport:
             raise ProfileError(f"can't use ca_file {ca_file}: {error.strerror}") from None
         self._keeper: asyncio.Task[None] | None = None
         self._routes: dict[str, tuple[dict[str, Any], Pacer]] = {}
+        self.busy: dict[str, float | None] = {}  # by URL, as each hub's last reply said
 
     def is_backed_up(self, url: str) -> bool:
         """Whether calls have long waited for connections to a hub that is refusing for load."""
@@ -89,6 +91,7 @@ class Transport:
                     raise ConnectionBroke(f"{url}: the connection broke ({_STRAY})")
                 body = await response.read()
                 status = response.status
+                self.busy[url] = _PERCENTAGES.get(response.headers.get(BUSY_HEADER, ""))
                 return status, body
         except NotSent as error:
             if session.closed:  # which says nothing of the hub

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 
 CALL_HEADER = "concordance-call"
 QUESTION_HEADER = "concordance-question"
+BUSY_HEADER = "concordance-busy"  # in a reply: the percentage of its time that the hub works
 UNSENT_HEADER = "concordance-unsent"  # ids of questions that the caller refused itself, for load
 MOST_UNSENT = 32  # in one request, with commas between them
 NO_PATIENT = "test"  # in place of a question's id: no diagnosis will come, so it is never sampled

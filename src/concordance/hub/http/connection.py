@@ -28,7 +28,7 @@ from concordance.hub.http.sharing import ConnectionBudget, HandshakeQueue
 from concordance.hub.http.tls import TlsSession
 from concordance.hub.refusal import HubRefusal, too_costly
 from concordance.wire.api import MAX_REQUEST_BYTES, PREFER_PROCESSING
-from concordance.wire.calls import CALL_HEADER, echo_of
+from concordance.wire.calls import BUSY_HEADER, CALL_HEADER, echo_of
 
 PATIENCE_S = 10.0  # for a head, and for the next piece of a body
 # Between requests, and for each piece of a reply. Clients and load balancers close sooner.
@@ -372,7 +372,8 @@ class Connection(asyncio.BufferedProtocol):
         )
         keep_alive = head.keep_alive and can_skip_body and not self._is_last_request
         piece = b"" if head.method == "HEAD" else response.body[:_REPLY_PIECE_BYTES]
-        self._write(_encode_head(response, keep_alive, head.headers) + piece)
+        busy = self._shared.queue.busy_percent() if self._token_name else None
+        self._write(_encode_head(response, keep_alive, head.headers, busy) + piece)
         return keep_alive
 
     def _end_reply(self, keep_alive: bool) -> None:
@@ -485,10 +486,13 @@ def _left() -> HubRefusal:
     return HubRefusal("bad_request", "the caller left before sending the body")
 
 
-def _encode_head(response: Response, keep_alive: bool, asked: Mapping[str, str]) -> bytes:
+def _encode_head(
+    response: Response, keep_alive: bool, asked: Mapping[str, str], busy: int | None = None
+) -> bytes:
     headers = tuple(response.headers.items()) if response.headers else ()
     start = _start_of_head(response.status, response.media_type, headers, int(time.time()))
     end = f"{CALL_HEADER}: {echo_of(asked)}\r\n".encode()
+    end += b"" if busy is None else f"{BUSY_HEADER}: {busy}\r\n".encode()
     end += b"" if keep_alive else b"connection: close\r\n"
     return b"%scontent-length: %d\r\n%s\r\n" % (start, len(response.body), end)
 

@@ -51,6 +51,7 @@ _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 0.25, 1.0
 _PROMPT_S = 0.01
 _OVERLONG_PER_REFUSAL_S = 0.01  # so a line that nearly keeps up soon gets its patience back
 _FLOODED_S = 2.0  # after being overlong, a line's next wave is not taken for a burst
+_BUSY_SAMPLE_S, _BUSY_REMEMBERED_S = 0.05, 0.5
 _SHORT_TURN_S = 0.01
 _LEAST_THROTTLE = 0.01
 _PAUSE_S = 0.1  # in one turn, beyond what its work takes on the hub's share of a core
@@ -125,9 +126,15 @@ class FairQueue:
         self._rests_until_s = self._company_until_s = 0.0
         self._running_s = 0.0  # in the turns since a pause
         self._resumed_s = -math.inf  # after the last pause
+        self._busy, self._sampled = 0.0, (time.monotonic(), time.thread_time())
         self._last_caller = ""
         self._next_slice: asyncio.Handle | None = None
         self._is_resting = False
+
+    @property
+    def has_requests(self) -> bool:
+        """Whether anything waits but new connections."""
+        return any(kind != "connecting" for kind, _ in self._waiting)
 
     def add(
         self,
@@ -164,6 +171,14 @@ class FairQueue:
         """Forgets the step, if it is still waiting."""
         if line := self._waiting.get(name):
             line.steps.pop(step, None)
+
+    def busy_percent(self) -> int:
+        """How much of its time the loop has lately been busy, whatever with."""
+        if (took_s := (now_s := time.monotonic()) - self._sampled[0]) > _BUSY_SAMPLE_S:
+            before_s, self._sampled = self._sampled[1], (now_s, time.thread_time())
+            busy = min(max((self._sampled[1] - before_s) / took_s, 0), 1)
+            self._busy += (busy - self._busy) * min(took_s / _BUSY_REMEMBERED_S, 1)
+        return round(100 * self._busy)
 
     def hurry(self) -> None:
         """Runs the next slice now. No step may call this."""
