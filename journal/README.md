@@ -61,6 +61,8 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Waiting for slow nodes, and shedding load](waiting.md)
 - [Waiting only while it helps](waiting-for-the-set.md)
 - [One queue for a hub's own time](one-queue.md), and [holding the peak](holding-the-peak.md)
+- [A hub's other cores, and a flood's excess](helpers.md)
+- [The audit's native writer](audit-writer.md)
 - [How many questions go in one call](batch-sizes.md)
 - [A client that queues, and leaves a slow hub](client-backlog.md)
 - [Load must not spend the budget](overload.md)

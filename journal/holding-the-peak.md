@@ -92,6 +92,8 @@ A hub takes about 0.7 cores for only 100 questions a second, so it is soon half 
 
 ## A hub's other cores: a design, not built
 
+[Helpers](helpers.md) were built in its place.
+
 Three loops are the limit above: the hubs used 3.2 to 3.5 cores of 32. [Answering-only hubs](answering-hubs.md) already keep the promises by pins and marks, so `hub run` could start them as children.
 
 - **The parent keeps the port**, and passes each accepted connection to a child, before TLS. With `SO_REUSEPORT`, a child that is paused or not yet linked would still get connections.

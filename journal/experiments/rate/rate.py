@@ -2,6 +2,8 @@
 
     rate.py WORKLOAD FOLDER RATE... [--tree TREE] [--cores HUB/PEERS/NODES/SENDER]
 
+Empty `import_path` in FOLDER/cluster.toml first, or the hubs run the tree that made it.
+
 Nodes are stand_ins.py. The sender never retries, and does little. Load is open loop, with 30% hot
 questions. A RATE that ends in `a` is dealt to all hubs. $TRIAL is as in stages.py.
 """

@@ -23,6 +23,7 @@ Result = Examined | Concluded
 Order = list[tuple[int, Job]] | dict[int, str]  # by the hub's number for an epoch: a job, or a path
 
 MOST_FRAME_BYTES = 1 << 30
+_FIRST_QUESTION = "A fever, and no rash"  # so that no caller waits for the reader to be built
 _READ_BYTES = 256 << 10
 _OBJECTS_PER_COLLECTION = 100_000
 
@@ -49,6 +50,8 @@ def _mapped(path: str) -> PreparedEpoch:
     with Path(path).open("rb") as file:
         parcel = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
     epoch: PreparedEpoch = unpacked(memoryview(parcel))
+    _result(Examining(_FIRST_QUESTION, None, True), epoch)
+    epoch.panel.reading_of(_FIRST_QUESTION)
     return epoch
 
 
