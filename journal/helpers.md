@@ -46,7 +46,7 @@ audit's writer and the pump. After adds helpers, the cheaper strata below, and t
 
 The last three rows take the offered rate for the number of questions. The second run's VM waited long for its host.
 
-- **Strata alone** are the first two rows, since no helper runs at 300. Finding what is backed is now one native call, and each condition's JSON is made once for an epoch. In the profile, that part went from 205 µs to about 90.
+- **Strata alone** are the first two rows, since no helper runs at 300. Finding what is backed is now one native call, and each condition's JSON is made once for an epoch. In the profile, that part went from 205 µs to about 100.
 - **Helpers alone** raised the most that one hub answered from about 790 a second to between 1,030 and 1,570, on the four busy cores. Above, they are why 3,500 is answered, and they add about 0.45 ms of processor time to a question.
   At 2,500 they were just starting, and made the p99 worse. A new helper spent 105 ms on building its reader while questions waited. It now does that first, which I have not timed.
 - **Restraint alone** was not timed. By the last row, it and helpers take a flood of four times the most from a quarter or a half of the most, to 88% or more of 2,500.
@@ -54,7 +54,7 @@ The last three rows take the offered rate for the number of questions. The secon
 ## A flood's excess
 
 If a refusal costs a tenth of an answer, no hub can hold 90% at three times its most. The earlier entry turned down a client that refuses by itself, since hubs would never hear of those questions, and liars can cause load.
-So each now waits up to 20 ms for a question that is sent, which carries its id. The hub draws it by the same lot, for about a quarter of a refusal's cost. A hub of 0.6.0 ignores those ids.
+So each now waits up to 20 ms for a question that is sent, which carries its id. The hub draws it by the same lot, for a quarter of a refusal's cost, by estimate. A hub of 0.6.0 ignores those ids.
 
 The same credit is withheld while calls queue for HTTPS connections to a hub that refuses. Otherwise they waited there for seconds, and the hub never looked full. That part has only its unit test.
 

@@ -16,7 +16,7 @@ from concordance.wire.api import Answer
 from tests.client.scripted_hub import answer
 from tests.epoch.clock import SimulatedLoop
 
-WAITS_S = {"near-1": 0.07, "near-2": 0.075, "middle": 0.115, "far": 0.18}
+WAITS_S = {"near-1": 0.07, "near-2": 0.075, "middle": 0.115, "far": 0.16}
 
 
 def shares(busy, is_down=lambda name: False, waits_s=WAITS_S):

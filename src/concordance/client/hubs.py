@@ -74,8 +74,9 @@ class Hubs:
 
     async def ask(self, request: Request, kind: type[Body], hedge_after_s: float) -> Body:
         """As `any`, for a question. Their waits are alike, so they show which hub lags."""
-        far = self._nearness.too_far(hub for hub in self._hubs if not hub.standing())
-        hubs = self._in_order(self._lagging.standings(far))
+        failing = [hub for hub in self._hubs if hub.standing()]
+        far = self._nearness.too_far(hub for hub in self._hubs if hub not in failing)
+        hubs = self._in_order(self._lagging.standings(far, failing))
         self._nearness.note_asked(hubs[0])
         has_others = self._lagging.has_any_out()  # a lone question adds little load
         restraint = self._restraint(request.token, request.path)

@@ -8,7 +8,7 @@ Those answers take a while to come. Until then the hub is *crowded*, with far mo
 import math
 import time
 from collections import deque
-from collections.abc import Container, Hashable, Iterable
+from collections.abc import Collection, Hashable, Iterable
 from statistics import median
 
 _KEPT = 9
@@ -29,14 +29,17 @@ class Lagging:
         self._out = dict.fromkeys(self._waits_s, 0)
         self._questions = 0
 
-    def standings(self, far: Container[Hashable] = ()) -> dict[Hashable, float]:
+    def standings(
+        self, far: Collection[Hashable] = (), failing: Iterable[Hashable] = ()
+    ) -> dict[Hashable, float]:
         """Call once for each question.
 
-        Lower is better: sound or due a trial, `far`, crowded, lagging. A hub that is far has few
-        questions out, and so is no measure for the others.
+        Lower is better: sound or due a trial, `far`, crowded, lagging. A hub that is far or
+        `failing` has few questions out, and so is no measure for the others.
         """
         self._questions += 1
-        counts = (n for hub, n in self._out.items() if hub not in self._left and hub not in far)
+        idle = {*self._left, *far, *failing}
+        counts = (count for hub, count in self._out.items() if hub not in idle)
         most = _TIMES_THE_BEST * min(counts, default=math.inf) + _MARGIN_OF_QUESTIONS
         standings = {hub: int(count > most) or (hub in far) / 2 for hub, count in self._out.items()}
         for hub, (question, until_s) in self._left.items():
