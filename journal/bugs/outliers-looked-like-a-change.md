@@ -21,4 +21,17 @@ All 40 nodes of each changed kind were caught, before and now.
 **Test.** `test_a_run_of_outliers_in_one_window_is_no_change` has three of the six.
 
 **What is left.** An unchanged noisy node can by chance send just what a changed one would. So any test that catches a change in finitely many replays
-has false alarms, and fewer of those cost slower catches. A false alarm costs a missing node, and can spend that node's share of nightly tries. It costs no coverage, so I went no further. `tests/known_issues/test_unseen_changes.py` has the one in 200.
+has false alarms, and fewer of those cost slower catches. A false alarm costs a missing node, and can spend that node's share of nightly tries. It costs no coverage.
+
+## Outliers on record
+
+The one in 200 was not the node's outliers, but the record's. A calibration keeps the lower of two replies that are far apart, so five of 300 cases had a
+low outlier on record. Every replay of those rose by 39 levels, and counted as a wild reply. A far rise now counts only the first time in a row for each case.
+
+| Simulated nodes | Before | Now |
+|---|---|---|
+| Wrong on one call in 200: caught, of 200 and of 400 | 1 | 0 |
+| On one call in 100: caught, of 200 fresh seeds | 30 | 4 |
+| Reversed on every call, one in 5 and one in 10: median replays until caught, of 40 nodes | 7, 55, 114 | The same |
+
+`tests/known_issues/test_unseen_changes.py` has those four in 200.

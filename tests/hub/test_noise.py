@@ -157,9 +157,9 @@ def test_p1_a_shared_fall_on_the_hardest_cases_is_caught_and_liars_can_not_feign
     assert sum(each.falls_with(watches, budget=4) for each in watches) == caught
 
 
-def is_flagged(node, is_twice):
+def is_flagged(node, is_twice, one_in=200):
     def reply(asked):
-        times = node.dice.choice([1 / 30, 30]) if node.dice.random() < 1 / 200 else 1
+        times = node.dice.choice([1 / 30, 30]) if node.dice.random() < 1 / one_in else 1
         return node.reply(asked.question, lambda each: [each[0] * times / 8, *each[1:]])
 
     cases, watch = [], NoiseWatch(node.noise, was_scored_twice=is_twice)
@@ -178,6 +178,19 @@ def is_flagged(node, is_twice):
 @pytest.mark.parametrize("seed", [4, 43, 116])
 def test_a_run_of_outliers_in_one_window_is_no_change(seed):
     assert not is_flagged(Noisy(0.5, seed=seed), True)
+
+
+def test_outliers_on_record_count_once_so_no_unchanged_noisy_node_is_flagged():
+    assert not any(is_flagged(Noisy(0.5, seed=seed), True) for seed in range(60))
+
+
+def test_p1_answers_that_have_all_risen_far_are_still_a_change():
+    node = Noisy(0.5)
+    watch = NoiseWatch(node.noise, was_scored_twice=True)
+    for case in node.cases[:WINDOW]:
+        reply, recorded, _ = node.replay(case, node.falling(40))
+        watch.note(recorded, reply, case, False)
+    assert watch.has_changed
 
 
 def test_noise_is_measured_in_levels_and_has_a_limit():

@@ -36,7 +36,9 @@ def test_a_noisy_node_whose_support_falls_a_little_on_a_few_cases_is_caught():
 
 
 @known("a run of its own outliers looks like a change")
-def test_no_unchanged_noisy_node_is_flagged():
-    has_false_alarm = any(is_flagged(Noisy(0.5, seed=seed), True) for seed in range(60))
+def test_no_unchanged_node_with_an_outlier_in_every_100_calls_is_flagged():
+    has_false_alarm = any(
+        is_flagged(Noisy(0.5, seed=seed), True, 100) for seed in range(1000, 1060)
+    )
     with the_fault():
         assert not has_false_alarm

@@ -128,6 +128,9 @@ class NoiseWatch:
     def note(self, reply: bytes, recorded: bytes, probe: ScoredQuestion, is_hard: bool) -> None:
         """Takes one replay."""
         move = move_of(reply, recorded, probe)
+        if max(move.fall, self.lean.shift(probe)) < -far_for(self.noise):
+            self.wanted = max(self.wanted - 1, 0)
+            return  # a far rise again: the record is an outlier, and that has been counted
         fall, square = move.fall / self.noise, min(move.square / self.noise**2, _WILDEST)
         if probe.replies:  # one that is known only by its answer would dilute the window
             self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), is_hard))
