@@ -27,7 +27,8 @@ def unmet(
 def unsettled(statuses: Mapping[str, Status], hub_count: int) -> bool:
     """Whether the connected processes are still catching up, which they do by themselves."""
     can_confirm = 2 * sum(status.voting for status in statuses.values()) > hub_count
-    return any(
+    has_reserve = any(status.epoch and status.epoch.reserve for status in statuses.values())
+    return has_reserve or any(
         _catching_up(node, status, can_confirm)
         for status in statuses.values()
         for node in status.nodes
