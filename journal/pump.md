@@ -36,10 +36,20 @@ These are from four cores of a busy machine, which ran about half as fast as a q
 | **TLS and gathering in the thread** | The loop's µs for a batch: writing 810 to 300, and reading 1,400 to 340. The second includes the counting. |
 | **A route that is planned once**, and a `present` that looks at no link | Writing 300 to 240, and the rest of a send 350 to 230. With 250 nodes the two had taken 2.2 ms a batch. |
 | **Timers learn from when a reply came**, and not from when the loop saw it | Not timed alone. With 250 nodes and a full loop, the slowest 1% had 90% of their replies by 77 ms and waited until 246. |
-| **The gap is three times the least of the last 16 sendings**, in place of 0.1 ms a node | Nothing changes up to 40 nodes. With 250 it had been at least 25 ms. Not timed alone. |
 | [Habits](habits.md) at the nodes | A fifth of a node's time |
 
-I first took the *mean* sending. On crowded cores the nodes that the thread wakes take its core, so the gap went from 4.5 ms to 12, and the p50 with it.
+**A shorter gap for large consortia was worse, and is taken back.** `gap-by-sending.patch` made it three times the least of the last 16 sendings, in place of 0.1 ms a node.
+With the *mean* sending, crowded cores had taken the gap at 40 nodes from 4.5 ms to 12. With the least, nothing changed there. But at full size the sends doubled:
+
+| 250 nodes on real machines in three regions, 500 a second | c8955cb6 | 600d05a7, with that gap |
+|---|---|---|
+| Calm: p50/p99, ms | 159/378, 139/369 | 164/292, 176/285 |
+| 50 liars and about 12 stalled | 190/467, 187/476 | 223/572, 245/695, 220/783 |
+| Its loop's cores, and ms for two disks | 0.62, and 17 | 0.75, and 36 to 55 |
+| Its missing nodes, and mean set | 13.5, and 35.8 | 17 to 18, and 36.3 |
+
+A batch still costs the thread about 12 ms there, mostly in the kernel, on hubs of four cores that also ran their tunnels. I had counted only the sending.
+The later commit has other changes too, so the gap is the likely cause and not a proven one. The missing nodes may be the price of timers that no longer hold the hub's delay.
 
 One timer for all of a hub's ticks would save 3.7 µs each, which is 0.4% of a core with 250 nodes. I took it out again.
 `crowd.py` runs 250 nodes in two processes. It found the per-node costs above, but its waits on a busy machine mean nothing.

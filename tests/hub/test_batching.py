@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections import Counter
-from functools import partial
 from random import Random
 
 import pytest
@@ -17,12 +16,11 @@ from tests.hub.benches import NAMES, make_bench
 def offer(tmp_path, monkeypatch):
     """Asks for a second at each rate. Gives the longest wait and mean batch of the last half."""
 
-    async def run(rates_per_s, names, writing_s):
+    async def run(rates_per_s, names):
         now_s = asyncio.get_running_loop().time
         monkeypatch.setattr(time, "monotonic", now_s)
         bench, panel = make_bench(tmp_path), Panel(1, names, [""] * len(names), 1, 400)
-        asked_s, arrived_s, pump = {}, {}, bench.fanout._pump
-        pump.when_sent = partial(asyncio.get_running_loop().call_later, writing_s, pump.when_sent)
+        asked_s, arrived_s = {}, {}
 
         def support(question):
             arrived_s.setdefault(question.text, now_s())
@@ -41,9 +39,9 @@ def offer(tmp_path, monkeypatch):
         sends = Counter(arrived_s[text] for text in later)
         return max(arrived_s[text] - asked_s[text] for text in later), len(later) / len(sends)
 
-    def simulate(*rates_per_s, names=NAMES, writing_s=0):
+    def simulate(*rates_per_s, names=NAMES):
         with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
-            return runner.run(run(rates_per_s, names, writing_s))
+            return runner.run(run(rates_per_s, names))
 
     return simulate
 
@@ -60,9 +58,7 @@ def test_a_busy_hub_sends_questions_together_and_holds_none_for_long(offer, rate
     assert longest_wait_s < 0.025
 
 
-def test_a_hub_with_many_nodes_sends_questions_together_if_its_sends_are_slow(offer):
-    names = [f"node-{number}" for number in range(220)]
-    longest_wait_s, in_a_send = offer(100, names=names, writing_s=0.01)
+def test_a_hub_with_many_nodes_sends_questions_together_at_a_lower_rate(offer):
+    longest_wait_s, in_a_send = offer(100, names=[f"node-{number}" for number in range(220)])
     assert in_a_send >= 2.5
     assert longest_wait_s < 0.035
-    assert offer(100, names=names, writing_s=0.003) == (pytest.approx(0, abs=1e-5), 1)

@@ -326,9 +326,7 @@ class Fanout:
             left_s = max(step.wake_at_s - time.monotonic(), 0)
             flight.timer = self._loop.call_later(left_s, self._wake, flight, step.wake_at_s)
 
-    def _note_sent(self, flight: _Flight, moment: int, began_s: float, sent_s: float) -> None:
-        if flight.batch.panel.epoch > 0:
-            self._batching.note_writing(sent_s - began_s)
+    def _note_sent(self, flight: _Flight, moment: int, sent_s: float) -> None:
         if moment == flight.moment:
             self._handle(flight, Moment.SENT, sent_s)
 
@@ -369,4 +367,4 @@ class Fanout:
             if addressees:
                 self._links.board.flush()  # what was queued for them comes first
                 self._pump.ask(batch, addressees, owed(*allowance))
-        self._pump.when_sent(partial(self._note_sent, flight, flight.moment, time.monotonic()))
+        self._pump.when_sent(partial(self._note_sent, flight, flight.moment))
