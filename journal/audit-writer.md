@@ -51,6 +51,14 @@ Alone, on four cores of a busy machine (`experiments/rate/rate.py`, one run each
 
 That is far less than I expected, and within that machine's noise. The pump's thread and the syncs themselves are most of those figures.
 
+## Slow copies went to every hub
+
+A batch that had waited 25 to 50 ms went to every other hub too. With 250 nodes on real machines, busy loops made a typical copy take 36 to 55 ms, and hubs wrote 17 to 21 MB/s where they had written 13.
+I suppose that most batches were then going to all five others, whose loops that made busier still. So would all batches of a hub whose nearest partner is in another region.
+
+A batch that lacks only its copy now waits for twice as long again as copies have lately taken, and at most 175 ms. On a simulated clock, with five hubs 140 ms apart, 50 answers took 247 journals' writes, and now take under 150.
+The price is that such a hub passes a hung partner that much later. **It has not been timed on real machines.**
+
 ## What is left
 
 Of the 1.7 ms, 0.4 is the sync. The rest is five wakings, and two visits to the second hub's loop. At 2,500 a second the stage takes 7 ms, all of it in waiting for turns of two loops.

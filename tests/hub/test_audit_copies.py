@@ -10,6 +10,7 @@ import pytest
 
 from concordance.epoch.store import DiskError
 from concordance.hub.audit.blocks import summaries_in
+from concordance.hub.audit.journal import Journal
 from concordance.hub.http.confirming import Confirming
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import LAST_MS, ConfirmationRequest
@@ -240,3 +241,27 @@ async def test_a_busy_hub_packs_few_blocks_and_every_replica_soon_has_them(a, b,
     assert sum(a.audit.summaries.counts.values()) <= 7
     assert c.audit.summaries.on_disk == b.audit.summaries.on_disk == a.audit.summaries.counts
     assert await c.held() == given
+
+
+@story(5)
+async def test_copies_that_are_always_slow_go_to_one_hub_and_still_pass_one_that_hangs(a, *others):
+    for each in others:
+        each.delay_s = 0.07
+    now, add, copied = asyncio.get_running_loop().time, Journal.add, []
+
+    def noting(journal, *arguments):
+        copied.append(journal)
+        add(journal, *arguments)
+
+    for _ in range(30):
+        await ask(a)
+    await asyncio.sleep(0.2)
+    with mock.patch.object(Journal, "add", noting):
+        for _ in range(50):
+            await ask(a)
+    assert len(copied) < 3 * 50
+    nearest = next(each for each in others if each.name == a.audit.disks.copies._nearest.peer.name)
+    with hanging(nearest):
+        asked_s = now()
+        await ask(a)
+        assert now() - asked_s < 0.3

@@ -27,6 +27,7 @@ from concordance.wire.messages import JournalCopy, Journalling, JournalState, Jo
 PIECE_BYTES = 1 << 20
 _BACKLOG_BYTES = 8 << 20  # a quarter of what a link may queue. A batch waits while it has more.
 _ORPHANED_S = 2.0
+_COPIES_REMEMBERED = 16
 _SLOW_S = 0.15  # for a batch's first copy. Virginia to Oregon and back is 55 ms.
 
 
@@ -80,6 +81,7 @@ class Copies:
         self._nearest: Channel | None = None
         self._released_s = 0.0
         self.slowness = Slowness(_SLOW_S)
+        self.usual_steps = 0.0  # for which a batch waits for its first copy
         self.is_taking = True  # copies
         peers.on_journalling = self._take
 
@@ -157,6 +159,7 @@ class Copies:
                 if batch.journals <= {self._peers.own_name}:
                     self._nearest, now_s = channel, time.monotonic()
                     self.slowness.note(now_s - batch.began_s, now_s)
+                    self.usual_steps += (batch.steps - self.usual_steps) / _COPIES_REMEMBERED
                 batch.journals.add(channel.peer.name)
                 self._on_synced(batch)
         elif isinstance(message, JournalState):

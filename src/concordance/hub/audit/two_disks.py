@@ -4,7 +4,9 @@ Each batch goes to this hub's journal and to another's at the same moment, and l
 journals have synced it. Time is counted in steps of a timer, so that a pause of this hub is not
 taken for a disk's.
 
-    after 25 to 50 ms   The batch goes to every other hub as well.
+    after 25 to 50 ms   The batch goes to every other hub as well. If it lacks only a copy, that
+                        waits for twice as long again as copies have lately taken. Or busy hubs,
+                        whose copies are slow, would each send and write several times as much.
     after 0.25 s        The batch is *late*, as it is at once if no other hub is linked. It goes to
                         the nodes, and leaves once they and one hub's journal or store have it: see
                         deposits.py. Until two journals have it, later batches are late at once.
@@ -40,6 +42,7 @@ log = logging.getLogger(__name__)
 _BATCH_BYTES = 1 << 20  # of entries, and one more
 _STEP_S = 0.025
 _STEPS_TO_SPREAD, _STEPS_TO_LATE, _STEPS_TO_REFUSE = 2, 10, 80
+_MOST_STEPS_TO_SPREAD = 7
 _TICK_S = 0.1
 _TICKS_TO_RETRY = 10
 
@@ -196,12 +199,19 @@ class TwoDisks:
             elif batch.steps >= _STEPS_TO_REFUSE:
                 self._refuse(batch)
             elif batch.steps >= _STEPS_TO_SPREAD:
-                self.copies.push(batch, to_all=True)
+                if self._is_overdue(batch):
+                    self.copies.push(batch, to_all=True)
                 if self._is_alone():
                     self.deposits.make(batch, with_all=bool(batch.sealed))
         self._is_stepping = bool(self._waiting)
         if self._is_stepping:
             asyncio.get_running_loop().call_later(_STEP_S, self._step)
+
+    def _is_overdue(self, batch: Batch) -> bool:
+        if self._late or batch.journals != {self._name}:
+            return True
+        steps = _STEPS_TO_SPREAD + int(2 * self.copies.usual_steps)
+        return batch.steps >= min(steps, _MOST_STEPS_TO_SPREAD)
 
     def _refuse(self, batch: Batch) -> None:
         if not self.is_refusing:
