@@ -40,6 +40,24 @@ spare, so that no consortium loses writes that survived a lost region before. Th
 Each write waits for the slowest member, for up to a second, after which that one is left out. If a replica and over 15 of 40 nodes fail together,
 writes stop, where they used to be saved with a remark. No protocol can have both: if two replicas may save with no witness, the third can't tell.
 
+## How it was checked
+
+`tests/epoch/view_explorer.py` drives the real `Views` and `Quorum`, with one abstract write.
+
+| Check | Result |
+|---|---|
+| Every state of seven plans of up to three proposals and restarts, with three replicas | No loss, in 3,000 to 369,000 states each |
+| 250 random walks of 40 stretches in each of six shapes, which include five replicas, other witnesses, a replacement and 3 to 5 | No loss |
+| Ten broken variants, a bare majority among them | Each loses a write. Searches find seven in seconds. Three need runs of about 25 steps, which the tests spell out. |
+| `test_view_simulation.py`: the hubs' real epochs and orders, 40 nodes, 8 liars, 8 old disks at nodes, and old disks at hubs | 15 seeds pass, after the last fault below |
+
+A search forgets old reports, so it can't find the variant that loads before all are witnessed. The walks keep them, but did not find it in 300 either.
+The plans in `LARGE`, and those that change the setup, take minutes each and were not run to their end.
+
+On real processes, with three hubs and ten nodes on three busy cores, answers came 3.0 s after the second hub's start and an order was saved after 3.5 s.
+A rolling restart with one replica away left at most 0.5 s between answers, and a replacement 0.7 s, for a caller who asks every 0.2 s. That is one run of
+`benchmarks/outages.py --cases 400 --only two replace`.
+
 ## Wrong guesses
 
 - **Hearing from all the others seemed to remain a recovery in a view.** The explorer lost a write in 11 steps: the replica had voted, lost

@@ -53,6 +53,6 @@ async def test_a_wrong_clock_at_one_restore_uses_up_none_of_the_next_ones_number
                 hub.start()
             await asyncio.sleep(5)
             numbers += [(await a.calibrate(f"{each} {now_s}")).record.number for each in "ab"]
+        # The incarnation is the high part, and has a billion numbers left.
+        assert (numbers[-1] + 10**9) >> 32 <= (a.orders.incarnation >> 32) - (1 << 20)
     assert numbers == sorted(set(numbers))
-    assert numbers[1] >> 32 < numbers[2] >> 32  # each restore's stay within its own incarnation
-    assert numbers[0] % (1 << 32) < (1 << 32) - 10**9

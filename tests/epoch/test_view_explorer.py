@@ -1,10 +1,13 @@
 """Views lose no saved write, and do with any one of their rules removed."""
 
 import pytest
+from msgspec.structs import replace
 
-from concordance.epoch.views import Views
+from concordance.epoch.views import Stage, Terms, Views
 from tests.epoch.observer import Violation
-from tests.epoch.view_explorer import SEARCHED, WALKED, Explorer
+from tests.epoch.view_explorer import SEARCHED, WALKED, Explorer, Scope
+
+pytestmark = pytest.mark.long
 
 
 class TrustsOneRestartedDisk(Views):
@@ -49,6 +52,25 @@ class VotesWhileItJoins(Views):
         super()._set(**fields)
 
 
+class LoadsBeforeAllAreWitnessed(Views):
+    def _have_all_reached(self, stage):
+        return super()._have_all_reached(Stage.JOINED if stage == Stage.WITNESSED else stage)
+
+
+class ForgetsTheOldSetup(Views):
+    def draft(self, members, wanted):
+        self._keep(terms=replace(self.kept.terms, setups=(wanted,)))
+        return super().draft(members, wanted)
+
+
+class EndsTheOldSetupAlone(Views):
+    def step(self, keepers, *, has_copied):
+        super().step(keepers, has_copied=has_copied)
+        if self.report.stage == Stage.LOADED:
+            terms = Terms(self.view.number, True, self.view.setups[-1:])
+            self._keep(terms=max(self.kept.terms, terms))
+
+
 def on_a_majority(quorum, voters):
     return 2 * len(voters) > len(quorum.replicas)
 
@@ -91,3 +113,30 @@ def test_p3_is_lost_if_a_bare_majority_saves():
 def test_p3_is_lost_without_any_one_rule(variant, name):
     with pytest.raises(Violation):
         Explorer(SEARCHED[name], views=variant).search()
+
+
+UNPLANNED = Scope(wanted=SEARCHED["other witnesses"].wanted)
+WITHOUT_B = "proposes:AC+ hears:CA goes_on:ACACACACAC votes:AC"
+WITHOUT_C = "proposes:AB hears:BA goes_on:ABABABABAB votes:AB"
+TWICE, LATE_NOTE = "proposes:CA proposes:CA", "steps:C stores:C steps:CC"
+
+
+@pytest.mark.parametrize(
+    ("variant", "script"),
+    [
+        (ForgetsTheOldSetup, f"{WITHOUT_B} restarts:A {WITHOUT_C}"),
+        (
+            EndsTheOldSetupAlone,
+            f"proposes:ABC+ goes_on:ABCABCAC {WITHOUT_B} restarts:A {WITHOUT_C}",
+        ),
+        (
+            LoadsBeforeAllAreWitnessed,
+            f"{TWICE} hears:AC goes_on:AC restarts:A reads:A {LATE_NOTE} {WITHOUT_C}",
+        ),
+    ],
+    ids=lambda each: getattr(each, "__name__", ""),
+)
+def test_p3_is_lost_in_a_longer_run_without_any_other_rule(variant, script):
+    Explorer(UNPLANNED).follow(script)
+    with pytest.raises(Violation):
+        Explorer(UNPLANNED, views=variant).follow(script)

@@ -20,7 +20,7 @@ from concordance.epoch.views import Kept, Setup, Stage, Terms, View, Views, Witn
 from tests.epoch.observer import Table, Violation, cache_pure_methods
 
 # One honest node stands for each set of witnesses. test_views.py checks the counting.
-OLD, NEW = Witnesses(("old",)), Witnesses(("new",))
+OLD, NEW = Witnesses(("old",)), Witnesses(("other",))
 THREE, FIVE = tuple("ABC"), tuple("ABCDE")
 USUAL = Setup(THREE, OLD)
 LOST = "a saved write is lost"
@@ -121,6 +121,25 @@ class Explorer:
                     if self._is_lost(world := after):
                         raise Violation("\n".join([f"seed {seed}: {LOST}", *map(str, trace)]))
             self.counts["changed"] += self._terms(world).setups != (self.scope.first,)
+
+    def follow(self, script):
+        """For a run that a search takes minutes to find. A word is a step and who takes it in turn.
+
+        `proposes:AC+` is as in a plan, in `hears:AC` A hears C, and a restart is on the first disk.
+        """
+        world = self._start()
+        for kind, _, names in (word.partition(":") for word in script.split()):
+            for name in names[:1] if kind in ("proposes", "hears") else names:
+                at = self.names.index(name)
+                steps = list(getattr(self, kind)(world, at, [(self._first[at], False)]))
+                if kind == "hears":
+                    steps = [each for each in steps if each[0] == (names[1],)]
+                elif kind == "proposes":
+                    steps = [each for each in steps if {*each[0]} == {*names} - {"+"}]
+                    steps = steps[-1:] if "+" in names else steps[:1]
+                world = steps[-1][1] if steps else world
+                if self._is_lost(world):
+                    raise Violation(LOST)
 
     def _stretch(self, dice, away):
         """What replicas would do, in part, and with any other steps in between."""

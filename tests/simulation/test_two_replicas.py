@@ -81,6 +81,16 @@ def test_writes_go_on_when_a_replica_and_a_third_of_the_nodes_fail_together(cons
     assert "after" in tokens(consortium, "hub-1")
 
 
+def test_with_a_replica_and_most_nodes_gone_an_alert_says_how_to_save_again(consortium):
+    consortium.inject(Fault("kill", ("hub-2", *consortium.nodes[:4])))
+    with pytest.raises(NotSaved, match="too few nodes are linked to go on without"):
+        issue(consortium, "refused", "hub-0")
+    assert any("start hub-2" in each for each in consortium.cluster.status("hub-0").alerts)
+    shutil.rmtree(consortium.cluster.config("hub-2").data_dir)
+    consortium.cluster.restart("hub-2")
+    issue(consortium, "saved", "hub-0")
+
+
 def test_p3_a_write_that_only_an_absent_replica_still_has_is_not_lost(consortium):
     """Nodes that are cut off from a write can't give it back, but those that witness stop hubs."""
     consortium.copy_disks("hub-0")

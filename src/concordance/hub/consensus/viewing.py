@@ -116,6 +116,12 @@ class Viewing:
             self._enter()
             self._tell()
 
+    @property
+    def is_stuck(self) -> bool:
+        """Whether the view needs a replica that is away, and no other can form."""
+        has_all = self.views.is_formed and self.views.view.members.isdisjoint(self._peers.away())
+        return bool(self._peers.lack_of_view) and not has_all
+
     async def run(self) -> None:
         """Takes part in each view, and proposes others, until cancelled."""
         views = self.views

@@ -157,7 +157,7 @@ def _suspension(hub: Parts, status: Status) -> str:
 
 def _no_majority(hub: Parts) -> str | None:
     away, voters = hub.peers.away(), len(hub.currency.voters()) + hub.currency.voting
-    if not away or voters >= hub.peers.majority:
+    if not away or (voters >= hub.peers.majority and not hub.viewing.is_stuck):
         return None
     return (
         "too few replicas vote, so only questions and orders that take trust away go on. For other "
