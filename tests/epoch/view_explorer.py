@@ -275,14 +275,19 @@ class Explorer:
                 yield members, self._with(world, at, hub, turn=world.turn + 1)
 
     def recovers(self, world, at, disks):
-        """From all the others, as one step, since explorer.py covers that exchange."""
+        """From all the others, as one step, since explorer.py covers that exchange.
+
+        Whoever could still count its earlier votes holds the write, and is among those. So either
+        it gets the write back, or those votes are void, which is the case to explore.
+        """
         hub, heard = world.hubs[at], frozenset()
         while not hub.is_voter and (unheard := self.pure_quorum(hub.views).replicas - heard):
             hub, heard = self._hearing(world, hub, unheard), heard | unheard
         if self.names[at] in heard and self._views(hub).is_open:
             has = hub.has or bool(hub.shown & heard)
             hub = hub._replace(views=self.pure_recovered(hub.views), has=has, is_voter=True)
-            yield tuple(heard), self._with(world, at, self._forgetting(hub))
+            votes = frozenset(each for each in world.votes if each[1] != self.names[at])
+            yield tuple(heard), self._with(world, at, self._forgetting(hub), votes=votes)
 
     def votes(self, world, at, disks):
         quorum = self.pure_quorum((hub := world.hubs[at]).views)

@@ -14,6 +14,7 @@ import random
 import time
 from collections import deque
 
+from concordance.epoch.fence import proves_current
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.answering.answerer import UNPROVEN, Answerer
 from concordance.hub.answering.question import Question
@@ -78,10 +79,10 @@ class Readiness:
         if failures := self._failures():
             code = failures[-1].code
             raise HubRefusal(code, _CAUSES[code])
-        pins = self._links.pins
-        shown = pins.latest(link.channel.peer.name for link in links)
-        if not pins.would_prove(shown, panel.size, panel.budget):
-            raise HubRefusal("epoch_not_ready", UNPROVEN)
+        if not proves_current(sum(link.confirmed for link in links), panel.budget):
+            shown = self._links.pins.latest(link.channel.peer.name for link in links)
+            if not self._links.pins.stand_in(shown, panel.size, panel.budget):
+                raise HubRefusal("epoch_not_ready", UNPROVEN)
 
     def note_failure(self) -> None:
         """A question has failed, though nothing in the hub's state foretold that."""
