@@ -9,10 +9,11 @@ are scaled down, until they have no more of its weight than of the seats. What t
 counts toward the whole, so one that few hospitals know leans more on its look-alikes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.shared_model.features import ALONE, Floats, Integers
 from concordance.shared_model.synonyms import STRICT, Alike
@@ -37,10 +38,17 @@ def share_shown(means: Floats, bars: Floats, floors: Floats | float) -> Floats:
     return np.where(floors > 1, normal, 1).astype(np.float32)
 
 
+def _by_kind(table: Table) -> tuple[Integers, Floats]:
+    """For each cell, its kind times the conditions and its condition, and then its count."""
+    kinds = np.where(table.features.words[:, 0] >= ALONE, _KINDS - 1, table.features.kinds)
+    groups = kinds.astype(np.int64)[table.rows] * len(table.counted) + table.conditions
+    return groups, np.minimum(table.having, table.counted[table.conditions]).astype(np.float32)
+
+
 class Part(NamedTuple):
     """One node's cells, each once, rising."""
 
-    cells: Integers  # its row times the conditions, and its condition
+    cells: NDArray[np.int32]  # its row times the conditions, and its condition
     having: Floats
 
 
@@ -56,11 +64,18 @@ class Pool:
         self.borrowed = min(_BORROWED_PER_FLOOR * floor, _MOST_BORROWED)
         self.prevalences = self._prevalences(tables, floor)
         self.counted = self._counted()
-        having = self._having(tables)
+        shares = self._shares(tables)
+
+        def having() -> Iterator[Floats]:
+            """One table's at a time, since all of them may not fit in memory."""
+            for table, its_shares in zip(tables, shares, strict=True):
+                groups, counts = _by_kind(table)
+                yield counts * its_shares.take(groups)
+
         self.vocabulary = vocabulary_of(tables, having, budget, alike)
         self.shape = len(self.vocabulary.heads), self.counted.shape[1]
         rows = [self.vocabulary.rows_for(each) for each in tables]
-        self.parts = list(map(self._part, tables, rows, having, self.counted))
+        self.parts = list(map(self._part, tables, rows, having(), self.counted))
         self.usual, self.focus = self._usage(tables, rows)
 
     def sums(self, nodes: Integers) -> Floats:
@@ -99,37 +114,28 @@ class Pool:
         counted: Floats = self.claimed * (np.expm1(high) / seen.clip(1e-9)).clip(max=1)
         return counted
 
-    def _having(self, tables: Sequence[Table]) -> list[Floats]:
+    def _shares(self, tables: Sequence[Table]) -> Floats:
         """Each row shrinks to its cap, and further if its patients have too much to say.
 
         That is judged for each kind of feature, since a wordy condition seems less likely.
         """
         size = self.counted.shape[1]
-        having = [np.minimum(e.having, e.counted[e.conditions]).astype(np.float32) for e in tables]
-        kinds = [
-            np.where(e.features.words[:, 0] >= ALONE, _KINDS - 1, e.features.kinds) for e in tables
-        ]
-        groups = [
-            its[e.rows].astype(np.int64) * size + e.conditions
-            for e, its in zip(tables, kinds, strict=True)
-        ]
-        totals = np.array(
-            [np.bincount(*each, _KINDS * size) for each in zip(groups, having, strict=True)],
-            np.float32,
-        ).reshape(len(tables), _KINDS, size)
-        claimed = self.claimed.clip(1)[:, None]
+        totals = np.array([np.bincount(*_by_kind(e), _KINDS * size) for e in tables], np.float32)
+        totals, claimed = totals.reshape(-1, _KINDS, size), self.claimed.clip(1)[:, None]
         usual = totals.sum(axis=2) / self.claimed.sum(axis=1, keepdims=True).clip(1)
         usual, own = (np.sort(e, axis=0)[-self.budget - 1] for e in (usual, totals / claimed))
         wordiest = np.maximum(_WORDINESS_CAP * usual[:, None], own) * claimed
-        shares = self.counted[:, None] / claimed * (wordiest / totals.clip(1e-9)).clip(max=1)
-        return [h * e.take(at) for h, e, at in zip(having, shares, groups, strict=True)]
+        shares: Floats = (
+            self.counted[:, None] / claimed * (wordiest / totals.clip(1e-9)).clip(max=1)
+        )
+        return shares
 
     def _part(self, table: Table, rows: Integers, having: Floats, counted: Floats) -> Part:
         kept = rows[table.rows] >= 0
         cells = (rows[table.rows] * self.shape[1] + table.conditions)[kept]
         cells, at = np.unique(cells, return_inverse=True)
         sums = np.bincount(at, having[kept]).astype(np.float32)
-        return Part(cells, np.minimum(sums, counted[cells % self.shape[1]]))
+        return Part(cells.astype(np.int32), np.minimum(sums, counted[cells % self.shape[1]]))
 
     def _usage(self, tables: Sequence[Table], rows: list[Integers]) -> tuple[Floats, Floats]:
         """For each row, the share of cases that have it, and of those that share their wording."""

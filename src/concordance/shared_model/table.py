@@ -36,9 +36,11 @@ class _Sent(msgspec.Struct, forbid_unknown_fields=True):
     format: str
     floor: int
     everyone: int
-    kinds: bytes
-    words: bytes
-    arrays: tuple[bytes, bytes, bytes, bytes, bytes, bytes, bytes]
+    kinds: memoryview
+    words: memoryview
+    arrays: tuple[
+        memoryview, memoryview, memoryview, memoryview, memoryview, memoryview, memoryview
+    ]
 
 
 class Table(NamedTuple):
@@ -51,7 +53,7 @@ class Table(NamedTuple):
     users: Integers  # for each feature, the cases that have it, whatever their condition
     patients: Integers  # for each place in the catalogue, all of its cases, or 0 under the floor
     counted: Integers  # and those that its cells are out of
-    # The cells that are shown, rising by condition and then by feature.
+    # The cells that are shown, rising by condition and then by feature. They may be int32.
     conditions: Integers
     rows: Integers  # in `features`
     having: Integers
@@ -65,7 +67,10 @@ class Table(NamedTuple):
 
 
 def decode_table(encoded: bytes, conditions: int) -> Table:
-    """For a catalogue of so many conditions. Raises `BadTable`."""
+    """For a catalogue of so many conditions. Raises `BadTable`.
+
+    Its features and cells are views of `encoded`, so a table that is mapped takes little memory.
+    """
     if len(encoded) > MOST_BYTES:
         raise BadTable(f"a table of counts is over the limit of {MOST_BYTES >> 20} MiB")
     try:
@@ -77,7 +82,7 @@ def decode_table(encoded: bytes, conditions: int) -> Table:
         raise BadTable(f"a table of counts is malformed: {error}") from None
     if sent.format != FORMAT:
         raise BadTable(f"a table of counts is not in the format {FORMAT}")
-    wide = [each.astype(np.int64) for each in counts]
+    wide = [each.astype(np.int64) for each in counts[:3]] + [e.view("<i4") for e in counts[3:]]
     table = Table(sent.floor, sent.everyone, Features(kinds, words), fillers, *wide)
     _check_shapes(table, conditions)
     _check_features(table.features)
@@ -98,6 +103,8 @@ def in_proportion(tables: Mapping[int, Table], budget: int) -> dict[int, Table]:
 
 def cut_to(table: Table, features: int, cells: int) -> Table:
     """With at most so many of its commonest features, and of their largest cells."""
+    if len(table.users) <= features and len(table.having) <= cells:
+        return table
     shown = largest(table.users, features)
     kept = np.flatnonzero(np.isin(table.rows, shown))
     kept = kept[largest(table.having[kept], cells)]
@@ -144,8 +151,9 @@ def _check_counts(table: Table, conditions: int) -> None:
         _require(counts <= MOST_PATIENTS, "possible numbers of patients")
     _require((table.fillers > JOINER) & (table.fillers < ALONE), "only words as fillers")
     _require(_rises(table.fillers), "distinct fillers in order")
-    _require((table.conditions < conditions) & (table.rows < features), "cells within it")
-    _require(_rises(table.conditions * features + table.rows), "distinct cells in order")
+    for places, count in (table.conditions, conditions), (table.rows, features):
+        _require((places >= 0) & (places < count), "cells within it")
+    _require(_rises(table.conditions * np.int64(features) + table.rows), "distinct cells in order")
     _require((table.having > 0) & (table.counted[table.conditions] > 0), "patients in each cell")
 
 

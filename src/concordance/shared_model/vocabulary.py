@@ -1,6 +1,6 @@
 """Puts the tables in the same terms: without the agreed fillers, and with synonyms joined."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -8,12 +8,13 @@ import numpy as np
 from concordance.shared_model.features import (
     ALONE,
     IS_DENIED,
+    IS_WORD,
+    MOST_WORDS,
     Features,
     Floats,
     Integers,
     Keys,
     falling,
-    joined,
     rows_in,
 )
 from concordance.shared_model.synonyms import Alike, meanings_of
@@ -65,26 +66,27 @@ class Vocabulary(NamedTuple):
 
 
 def vocabulary_of(
-    tables: Sequence[Table], having: Sequence[Floats], budget: int, alike: Alike
+    tables: Sequence[Table], having: Callable[[], Iterable[Floats]], budget: int, alike: Alike
 ) -> Vocabulary:
-    """`having` has each table's cells, once they are capped."""
+    """`having` gives each table's cells, once they are capped."""
     fillers = _agreed_fillers(tables, budget)
-    stated = [_without(each.features, fillers) for each in tables]
-    wordings, priorities = _ranked(tables, stated, having)
+    stated = [_without(each.features, fillers).keys for each in tables]
+    wordings, priorities = _ranked(tables, fillers, stated, having())
     keys, size = wordings.keys, len(tables[0].counted)
 
-    rows = [
-        rows_in(keys, each.keys)[table.rows] for each, table in zip(stated, tables, strict=True)
+    rows = [rows_in(keys, each) for each in stated]
+    held = [
+        np.unique(each[(np.bincount(table.rows, minlength=len(each)) > 0) & (each >= 0)])
+        for each, table in zip(rows, tables, strict=True)
     ]
-    held = [np.unique(each[each >= 0]) for each in rows]
     counted = _best(
         priorities * _holders(held, len(keys)).clip(max=1), _room(held, budget, size, 3)
     )
     places = np.full(len(keys) + 1, len(counted))
     places[counted] = np.arange(len(counted))
     sums = np.zeros((len(counted) + 1, size), np.float32)
-    for table, its_rows, counts in zip(tables, rows, having, strict=True):
-        np.add.at(sums.ravel(), places[its_rows] * size + table.conditions, counts)
+    for table, its_rows, counts in zip(tables, rows, having(), strict=True):
+        np.add.at(sums.ravel(), places[its_rows][table.rows] * size + table.conditions, counts)
 
     meant = meanings_of(wordings, counted, sums[:-1], alike)
     _, heads, meanings = np.unique(meant, return_index=True, return_inverse=True)
@@ -122,18 +124,25 @@ def _without(features: Features, fillers: tuple[int, ...]) -> Features:
 
 
 def _ranked(
-    tables: Sequence[Table], stated: Sequence[Features], having: Sequence[Floats]
+    tables: Sequence[Table], fillers: tuple[int, ...], stated: list[Keys], having: Iterable[Floats]
 ) -> tuple[Features, np.ndarray]:
     """Each table has an equal say in what is kept, so no liar can crowd out the others' words."""
     says = []
     for table, counts in zip(tables, having, strict=True):
         order = np.lexsort((-table.users, -np.bincount(table.rows, counts, len(table.users))))
         says.append(1 / (_FIRST_PLACES + order.argsort()))
-    every = joined(stated)
-    _, firsts, rows = np.unique(every.keys, return_index=True, return_inverse=True)
-    priorities = np.bincount(rows, np.concatenate(says)) * (every.words[firsts, 0] > 0)
+    keys = np.unique(np.concatenate([np.unique(each) for each in stated]))
+    priorities = np.zeros(len(keys))
+    for each, its_says in zip(stated, says, strict=True):
+        np.add.at(priorities, keys.searchsorted(each), its_says)
+    priorities[keys <= IS_DENIED | IS_WORD] = 0  # they had only fillers
     kept = _best(priorities, _MOST_WORDINGS)
-    return every.some(firsts[kept]), priorities[kept]
+    wordings = Features(np.empty(len(kept), np.uint8), np.empty((len(kept), MOST_WORDS), np.uint32))
+    for table, each in zip(tables, stated, strict=True):
+        rows = rows_in(keys[kept], each)
+        found = _without(table.features.some(rows >= 0), fillers)
+        wordings.kinds[rows[rows >= 0]], wordings.words[rows[rows >= 0]] = found
+    return wordings, priorities[kept]
 
 
 def _best(values: np.ndarray, count: int) -> Integers:
