@@ -22,6 +22,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The shared model as the guide: on the hubs, with a floor](shared-guide.md)
 - [The shared model's mathematics, and what poisons do to it](shared-model.md)
 - [A second reading of the shared model: a slow clock, and tables aimed at memory](shared-model-second-reading.md)
+- [Smaller sets, and who is missed](smaller-sets.md)
 - [A second reading of the guide: shown cases that counted as secret](guide-second-reading.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)

@@ -148,7 +148,7 @@ def _check_counts(table: Table, conditions: int) -> None:
     _require(1 <= table.floor <= MOST_PATIENTS, "a floor of 1 or more")
     _require(0 <= table.everyone <= MOST_PATIENTS, "a possible number of patients")
     for counts in table.users, table.patients, table.counted, table.having:
-        _require(counts <= MOST_PATIENTS, "possible numbers of patients")
+        _require((counts >= 0) & (counts <= MOST_PATIENTS), "possible numbers of patients")
     _require((table.fillers > JOINER) & (table.fillers < ALONE), "only words as fillers")
     _require(_rises(table.fillers), "distinct fillers in order")
     for places, count in (table.conditions, conditions), (table.rows, features):
