@@ -4,6 +4,8 @@
 Tiny consortia also count their teaching cases' words. [Results](../docs/results.md#sets-with-the-guide) has the figures on fresh seeds.
 All tuning was on general seed 131, uneven seed 202 and the public sets, which have only one draw.
 
+On the fresh general seed, the model before this work gave 11.6 stalled and 16.0 attacked, and now gives 10.5 and 13.5. On the uneven one, 3.2 and 4.1 became 5.1 and 5.4.
+
 ## Where a set's size comes from
 
 General hospitals of 50,000 notes, seed 131. The middle rows put the generator's true rates into the model, with the synonyms as they are now.
@@ -67,19 +69,19 @@ What is left is that eight liars are most of what shows for a rare condition. On
 | A bar of at most 1% for all | 3.2: 96% to 55% | The same |
 | A ceiling that falls as a condition borrows more | 4.3: 100% to 92% | 15 |
 | [One ceiling from a simulated attack](experiments/smaller-sets/one_ceiling.py) | 4.7: 100% to 92% | 9.5 to 20, by its threshold. It missed victims that no teaching case resembled. |
-| **Ceilings by the largest rows' share, while sets average at most five** | 4.9: 100% to 92% or so | The same |
+| **Ceilings by the largest rows' share, while sets average at most five** | 5.0: 100% to 92%, on the fresh seed | The same |
 | That, at 4.4 and at 4 | 100% to 82%, and 99% to 73% | |
 
 Liars who fill the room with a broad poison take the ceilings away. The choice of whether to use a guide leaves out what ceilings add,
 since the other rule gives no such cover. Its bound under attack must still be no larger.
 
-**General hospitals still lose 15 points.** A bar one nat lower would make that about 10, for sets half as large again. If hubs could tell the
+**General hospitals still lose 15 points.** I estimate that a bar one nat lower would make that 10, for sets half as large again. If hubs could tell the
 diluting rows and leave them out, 94% would fall only to 90%, and not to 77%. But eight rows that agree outnumber the two to five honest ones that show a rare
 condition's finding, so I expect agreement to pick the liars. That was reasoned, and not built.
 
 ## Counting the cases
 
-At a floor of 5, all of Banking77's tables have 272 cells. The teaching cases know more, and the prototype's sizes came from tables that were not blurred. A snooper
+At a floor of 5, all of Banking77's tables have 272 cells. The teaching cases know more. A snooper
 here knows five common words that were added to a case, and picks its diagnosis from five by the model. The limit is 29%.
 
 | A word counts for a condition if | Teachers | Banking77 | CLINC150 | Snooper: those two, and the tests' network |
@@ -97,6 +99,17 @@ The floor is now most of these sets: under attack it alone holds 32 and 66. At 5
 ## Order
 
 The right answer came first 66% of the time by the model, and 62% by assured support, or 49% once liars backed three rivals. On uneven hospitals that was 80%, 77% and 64%.
+
+## Muting and the discount
+
+Both still pay where there is no guide, which is the default, so both stay. The liars gave nothing at calibration, and these are 400 questions of one draw.
+
+| Data | The discount, on the worst attack | Muting, on a flood with nobody cut off |
+|---|---|---|
+| General, seed 404 | 102 to 42 | Nobody muted |
+| Uneven, seed 505 | 12.6 to 8.7 | Nobody muted |
+| Phenopackets | Nobody discounted | 146 to 57 |
+| Banking77 | Nobody discounted | Nobody muted |
 
 ## Memory
 
