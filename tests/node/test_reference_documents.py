@@ -20,6 +20,7 @@ from concordance.node.reference.passages import passages_of
 from concordance.node.reference.scorer import open_reference
 from concordance.node.scorer import open_configured
 from tests.node.model_server import FACTORY, model_server
+from tests.node.remembering import kept_in
 
 SAMPLE = Path(__file__).parents[1] / "samples" / "reference-1"
 GUIDES = [
@@ -243,3 +244,28 @@ def test_a_model_reads_the_best_passages_and_no_note(tmp_path, role):
         assert weights[0] > 10 * weights[1] > 0 == weights[2] == weights[3]
         assert "Asthma: Dyspnoea at night" in str(server.calls)
         assert best(scorer, "Purple elbows") is None and len(server.calls) == 1
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["?!", "痛風 é\u200b", "x" * 100_000, "## \n#\n## Gout", "no " * 70_000, "Gout\n" * 500],
+    ids=lambda text: ascii(text[:8]),
+)
+def test_any_text_can_be_a_document_a_question_or_a_candidate(tmp_path, text):
+    scorer = open_reference(indexed(tmp_path, [{"id": "1", "text": text}]))
+    many = " ".join(f"w{n}x" for n in range(100))
+    weights = scorer.score(text[:20_000], [text[:200], "Gout", many, ""])
+    assert len(weights) == 4 and all(0 <= each <= 1 for each in weights) and weights[2:] == [0, 0]
+
+
+def test_a_corpus_keeps_them_when_it_is_copied_and_when_a_patient_leaves_it(tmp_path):
+    built, data = indexed(tmp_path / "elsewhere", GUIDES, NOTES), tmp_path / "data"
+    kept = kept_in(data)
+    snapshots.ensure(data, built, kept=kept)
+    kept.write(Exclusions(patients=frozenset({"p1"})))
+    snapshots.ensure(data, built, kept=kept)
+    newest = snapshots.listed(data)[-1]
+    assert len([*stored_documents(newest)]) == len(NOTES) - 1
+    assert open_reference(newest).fingerprint == open_reference(built).fingerprint
+    snapshots.ensure(data, indexed(tmp_path / "later", GUIDES[1:], NOTES[2:]), kept=kept)
+    assert best(open_reference(snapshots.listed(data)[-1]), "toe") is None

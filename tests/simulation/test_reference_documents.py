@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import time
 
 import pytest
 
@@ -77,3 +78,19 @@ def test_p1_a_slightly_longer_list_gets_the_set_of_its_start_and_all_the_rest(li
             client.ask(case.question, case.candidates)
         leads = client.ask(case.question, case.candidates, accept_unproven=True).leads
         assert {case.answer, *case.candidates[12:]} <= {each.text for each in leads}
+
+
+def test_a_hospital_indexes_guidelines_beside_its_notes_and_joins_in(library, tmp_path):
+    (guides := tmp_path / "guides").mkdir()
+    for number, (name, signs) in enumerate(TOPICS.items()):
+        (guides / f"{number}.md").write_text(f"# {name}\n\n{', '.join(signs)}")
+    name, (case,) = library.nodes[0], listed_cases(1, 1)
+    sources = library.cluster.workload / f"{name}.jsonl", "--reference", guides
+    said = library.command("node", "index", library.cluster.config_path(name), *sources).stdout
+    assert "no privacy floor guards: 30." in said
+    time.sleep(2)
+    with library.client() as client:
+        request = CalibrationRequest(list(listed_cases(300, 0)), evidence="reference")
+        client.calibrate(request, service="documents")
+        trace = client.ask(case.question, case.candidates, trace=True, service="documents").trace
+    assert trace.support[name][trace.candidates.index(case.answer)] > 500
