@@ -101,6 +101,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [One file of exclusions](exclusions-file.md)
 - [Code systems, and when words may stand in for a code](code-systems.md)
 - [The search index: tantivy, impact order, or shuffled postings](search-index.md)
+- [Searching reference documents](reference-documents.md)
 - [The scorer's weighting](weighting.md)
 - [What a node serves while things change under it](node-changes.md)
 - [Lists with no catalogue](lists.md)

@@ -1,3 +1,5 @@
+/* The first search, which intersected plain lists of passages. See journal/reference-documents.md. */
+
 /* Finds passages about each candidate, and matches the question with them. layout.py has the files.
  *
  * A general search engine walks the lists of the question's words, which grow with the index. This
@@ -9,7 +11,7 @@
 #include <Python.h>
 #include <stdint.h>
 
-#include "../search/features.h"
+#include "../../../src/concordance/node/search/features.h"
 
 enum {
     IN_HEADING = 128,
