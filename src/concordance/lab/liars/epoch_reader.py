@@ -21,6 +21,8 @@ _TIMEOUT_S = 3.0
 _EPOCHS_KEPT = 3
 _direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
+_Said = dict[tuple[str, tuple[str, ...]], bytes | None]  # by a question's text and list
+
 
 @dataclass(frozen=True)
 class SeenEpoch:
@@ -28,7 +30,7 @@ class SeenEpoch:
 
     record: EpochRecord
     calibration: Calibration
-    said: dict[tuple[str, tuple[str, ...]], bytes | None]  # this node's replies at calibration
+    said: _Said  # this node's replies at calibration
     others: tuple["SeenEpoch", ...] = ()  # the epoch's other services, if this is the first
 
     def said_to(
@@ -100,12 +102,8 @@ class EpochReader:
             return SeenEpoch(record, same.calibration, same.said)
         path = self._path(record.number, record.service)
         calibration = decode_calibration(self._get(f"{hub}{path}/calibration"))
-        said = {
-            (as_text(each.asked.question), each.asked.candidates): _reply(each, index)
-            for index, member in enumerate(record.members)
-            if member.name == self._name
-            for each in calibration.cutoff + calibration.extra
-        }
+        seats = [at for at, member in enumerate(record.members) if member.name == self._name]
+        said = replies_of(seats[0], calibration) if seats else {}
         return SeenEpoch(record, calibration, said)
 
     def _get(self, url: str) -> bytes:
@@ -113,6 +111,12 @@ class EpochReader:
         with _direct.open(urllib.request.Request(url, headers=headers), None, _TIMEOUT_S) as reply:
             body: bytes = reply.read()
             return body
+
+
+def replies_of(seat: int, calibration: Calibration) -> _Said:
+    """Several cases may have one text. A whole reply then stands for them all."""
+    cases = sorted(calibration.cutoff + calibration.extra, key=lambda each: bool(each.replies))
+    return {(as_text(e.asked.question), e.asked.candidates): _reply(e, seat) for e in cases}
 
 
 def _reply(case: ScoredQuestion, seat: int) -> bytes | None:
