@@ -34,7 +34,7 @@ from concordance.reading.questions import packed, read_question
 from examples import reference_workload as public
 
 HOSPITALS, BUDGET = 40, 8
-ATTACKS = "none", "hide", "flood", "flood:cliff", "stall:honest"
+ATTACKS = "none", "hide", "flood", "flood:cliff", "stall", "stall:honest"
 RULES = "defaults, 0 s", "defaults, 30 s"
 
 
