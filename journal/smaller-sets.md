@@ -114,4 +114,5 @@ Both still pay where there is no guide, which is the default, so both stay. The 
 ## Memory
 
 With 250 tables of 2 million notes, a build passed 10 GB. It held three widened copies of each table's cells. They are now views of the spooled files, and are capped one table at a time.
-Each pool still keeps 8 bytes for a cell that it uses. Fourteen general tables gave the same model, byte for byte. It has not been run again at that size.
+Each pool still keeps 8 bytes for a cell that it uses. Fourteen general tables gave the same model, byte for byte. Pooling 60 made-up tables of a million cells peaked at 0.6 GB, where it took 2.6.
+A build holds two pools and their dense rates at once, and has not been run again at full size.
