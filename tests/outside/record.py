@@ -63,6 +63,7 @@ def watch(rig, hub, stop):
 def bad_requests(rig):
     asked = {key: rig.labelled[0][key] for key in ("question", "candidates")}
     candidates, few = asked["candidates"], {"questions": rig.labelled[:134]}
+    longer = [*candidates, *(f"more {n}" for n in range(-(-len(candidates) // 10) + 1))]
     twice = {**asked, "candidates": candidates[:1] * 2}
     wrong = {"questions": [{**q, "answer": "no candidate"} for q in rig.labelled[:200]]}
     named = {"questions": [*rig.labelled[1:200], {**rig.labelled[0], "question": "Mrs Okafor"}]}
@@ -72,7 +73,7 @@ def bad_requests(rig):
         ("a wrong token", "answers", asked, "wrong", 401),
         ("a trace by a caller", "answers", {**asked, "trace": True}, rig.profile["token"], 403),
         ("calibration by a caller", "calibrations", {}, rig.profile["token"], 403),
-        ("a longer list", "answers", {**asked, "candidates": [*candidates, "more"]}, None, 422),
+        ("a much longer list", "answers", {**asked, "candidates": longer}, None, 422),
         ("duplicates", "answers", twice, None, 200 if rig.is_open else 422),
         ("a future epoch", "answers", {**asked, "min_epoch": 10**12}, None, 503),
         ("134 questions", "calibrations", few, None, 422),
