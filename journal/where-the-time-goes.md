@@ -24,7 +24,7 @@ This is dcbdeccc. Shares are of the working machines' cores, until 90% had finis
 | Fitting each hospital's own conditions | 102 | 161 | 211 | 107 | 55% | 14% | 1% | 29%, likewise | Not compared |
 | Fitting the catalogue | 143 | 208 | 388 | 138 | 57% | 8% | 0% | 34%, likewise | More work: 4.2 million notes against 1.7 |
 | Scoring the cases | | | 56 | 7 | 8% | 3% | 0% | 88%, for one hub, whose loop used 0.88 of a core | All end together |
-| The rule and the epoch, at hubs | | | 66 | About 10 | 12% | 6% | 0% | 80%, for about one core at each hub | One hub chooses, and then each builds the same planes |
+| The rule and the epoch, at hubs | | | 66 | 20 | 12% | 6% | 0% | 80%, for about one core at each hub | One hub chooses, and then each builds the same planes |
 
 The calibration took 420 s, and went on without four hospitals that were still indexing or fitting. Hubs later took three of them back by themselves.
 A hospital's work uses one core here, and in real life it can't move to another's machine. So that tail needs more cores at the large hospitals, or fitting on a sample of their notes.
@@ -49,12 +49,12 @@ A cell has the typical answer and then the mean of the slowest 1%, in ms.
 | The rule | 1.0, 2.8 | 0.8, 2.0 | 1.1, 2.2 |
 | Two disks | 111, 267 | 17, 86 | 52, 220 |
 | A hub's loop, in cores | 0.76 | 0.61 | 0.73 |
-| Hubs' machines: computing, kernel and sending, disk, idle | 24%, 20%, 1%, 41% | 22%, 21%, 1%, 50% | 27%, 27%, 1%, 37% |
+| Hubs' machines: computing, kernel and sending, disk, idle | 24%, 20%, 1%, 41% | 21%, 21%, 1%, 47% | 27%, 27%, 1%, 37% |
 | Nodes' machines, likewise | 12%, 5%, 0%, 79% | 14%, 6%, 0%, 77% | 15%, 8%, 0%, 69% |
 | With no stalls or liars | 243, 711 | 159, 378, and 139, 369 | 164, 292, and 176, 285 |
 | Answered a second, of 1,500 | 700, with no faults | 660 | 620 |
 
-The rest of the machines' time went to their hosts. In the last column, the stages are those of its first figure's run.
+The rest of the machines' time went to their hosts. The stages are those of the run in bold.
 
 - **Nodes mostly wait, and hubs' loops are the limit.** Each hub had only 83 questions a second. A loop that is over half busy makes every stage wait for its turn: "two disks" is 9 ms at 50 a second, and the disks are 8% busy.
 - **The last replies are last because they are far**, and then because they are paused. A tenth of the nodes were last for 50% to 90% of answers. They had the same work, on machines at most 9% slower, but waited two to five times as long for a core.
@@ -74,4 +74,4 @@ The rest of the machines' time went to their hosts. In the last column, the stag
 My wrong guesses: I expected the large hospitals' scorers to make the tail, but a question costs 0.27 ms at any of them. And I first took the growth of "two disks" for the disks.
 One run's stalls fell into the load before the one that they were meant for, so its two labels are swapped back in the printed tables.
 
-The cluster took 330 core-hours. A third of that went on waiting for the slowest hospitals to index and fit.
+The cluster took 330 core-hours. Half of that went on indexing and fitting.
