@@ -103,6 +103,7 @@ def test_a_disk_that_is_filling_raises_the_alert_a_week_ahead():
     early, sooner, late = (forecast_after(hours, room_at) for hours in (6, 60, 84))
     assert [each.days_left for each in (early, sooner, late)] == [None, 7.5, 6.5]
     hub = mock.MagicMock(**{"epochs.active": None, "catching_up.lags": list, "peers.away": list})
+    hub.suspending.problem = None
     hub.config.http_certificate = hub.epochs.tables.problem = None
     status = mock.MagicMock(certificate_expires_s=1 << 40, disk_free_bytes=10 * GB)
     for hub.audit.forecast, is_raised in (sooner, False), (late, True):

@@ -7,6 +7,7 @@ from concordance.hub.http.status import alerts_of
 
 def test_it_is_raised_under_2_gib_and_only_then():
     hub = MagicMock(**{"epochs.active": None, "epochs.problem": None, "currency.problem": None})
+    hub.suspending.problem = None
     hub.peers.away.return_value = []
     hub.config.http_certificate = hub.confirmations.problem = hub.epochs.tables.problem = None
 

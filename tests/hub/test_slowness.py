@@ -27,6 +27,7 @@ def test_only_a_lasting_delay_counts_and_it_ends_with_quick_times_or_none():
 
 def alerts(waits_s=None, copies=None):
     hub = MagicMock(**{"epochs.problem": None, "currency.problem": None})
+    hub.suspending.problem = None
     hub.peers.away.return_value = []
     hub.config.http_certificate = hub.confirmations.problem = hub.epochs.tables.problem = None
     hub.epochs.active.record.budget, hub.epochs.active.panel.deadline_s = 1, 0.4

@@ -22,7 +22,7 @@ FORMS = [
 
 
 def denied_at_the_hub(question):
-    findings, unread = read_question(question)
+    findings, unread, _ = read_question(question)
     assert not unread
     words = " ".join(each.text for each in findings if each.mark in ("absent", "relative"))
     return {each for each in ("fever", "cough") if each in words.lower()}

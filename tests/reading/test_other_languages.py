@@ -34,7 +34,7 @@ DENIALS = {
 
 @pytest.mark.parametrize(("text", "denied"), DENIALS.items())
 def test_what_is_denied_is_unread_in_a_question_and_lost_from_a_note(tmp_path, text, denied):
-    findings, unread = read_question(f"Flu. {text}. Gout")
+    findings, unread, _ = read_question(f"Flu. {text}. Gout")
     assert findings == [Finding("Flu"), Finding("Gout")] and denied in " ".join(unread)
     (path := tmp_path / "n.jsonl").write_text(json.dumps({"id": "a", "text": f"Flu. {text}. Gout"}))
     [note], left_out = read(path)

@@ -84,7 +84,7 @@ def test_words_past_the_limit_are_unread(piece):
     text = (piece * 30_000)[:30_000]
     given = as_question(read_question("fever").findings) + f"\npresent\t{text}"
     for question in text, given:
-        findings, unread = read_question(question)
+        findings, unread, _ = read_question(question)
         assert unread and 0 < len(packed(findings)) <= 5 * MOST_WORDS
 
 
