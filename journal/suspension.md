@@ -56,10 +56,12 @@ Coverage needs no ration, so it only bounds what liars can cost. They can go dar
 A table of 167 of 250 nodes, on 25,000 cases, took 23 core-seconds on a busy machine. So each hub works out which suspension time alone would bring, and builds it while the time
 runs. Links end at different moments, so all that go dark within 2 s are taken together. A hub that guessed otherwise only builds again.
 
+On two cores, `benchmarks/outages.py` had answers 1.3 s after the time with 10 nodes, and 1.2 s after it with 40 nodes and 4,000 cases. The target was 10 s with 250.
+
 ## How it was checked
 
 `test_suspension_explorer.py` visits 512,000 states of three changes in a row, with one that is never fenced, a liar and a lost disk. It finds each of three broken fences.
-The roll call's own explorer has the hubs' words. The simulator plays a lost region, liars who come and go, services, a guide, restarts, calibrations and random faults.
+The roll call's own explorer has the hubs' words. The simulator plays a lost region, liars who come and go, services, a guide, restarts, calibrations and random faults, of which nine seeds passed.
 
 Reading found one gap. If replicas lose their disks and go back to an epoch that suspends one third, a lost epoch may have suspended another. The two quorums then share too few nodes,
 so such a start waits for all but the budget of every member.

@@ -151,8 +151,7 @@ def _budget_spent(hub: Parts, status: Status, budget: int) -> str | None:
 
 def _suspension(hub: Parts, status: Status) -> str:
     names = ", ".join(node.name for node in status.nodes if node.suspended)
-    said = names and f"hubs go on without {names}, so sets are larger", hub.suspending.problem
-    return "; ".join(filter(None, said))
+    return hub.suspending.problem or (names and f"hubs go on without {names}, so sets are larger")
 
 
 def _no_majority(hub: Parts) -> str | None:
