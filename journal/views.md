@@ -46,13 +46,17 @@ writes stop, where they used to be saved with a remark. No protocol can have bot
 
 | Check | Result |
 |---|---|
-| Every state of seven plans of up to three proposals and restarts, with three replicas | No loss, in 3,000 to 369,000 states each |
+| Every state of ten plans of up to four proposals and restarts, from three replicas. They include a replacement, and the first and last witnesses. | No loss, in 3,000 to 375,000 states each |
 | 250 random walks of 40 stretches in each of six shapes, which include five replicas, other witnesses, a replacement and 3 to 5 | No loss |
 | Ten broken variants, a bare majority among them | Each loses a write. Searches find seven in seconds. Three need runs of about 25 steps, which the tests spell out. |
 | `test_view_simulation.py`: the hubs' real epochs and orders, 40 nodes, 8 liars, 8 old disks at nodes, and old disks at hubs | 15 seeds pass, after the last fault below |
 
 A search forgets old reports, so it can't find the variant that loads before all are witnessed. The walks keep them, but did not find it in 300 either.
-The plans in `LARGE`, and those that change the setup, take minutes each and were not run to their end.
+The plans in `LARGE`, and "other witnesses", take many minutes and were not run to their end. "The last witnesses" first showed a loss, by a vote that
+nobody could have counted: whoever counts holds the write, and a recovery hears it. The model now says so.
+
+Only three whole stories had views, since each takes two to four minutes. Seed 1000 passed. Seed 1001 failed P6 at the end of a bridge, and passed once the checker
+ignored `last_change`, though other changes had altered its run by then. Seed 1002 failed because two services' calibrations rightly named one epoch, which had one record.
 
 On real processes, with three hubs and ten nodes on three busy cores, answers came 3.0 s after the second hub's start and an order was saved after 3.5 s.
 A rolling restart with one replica away left at most 0.5 s between answers, and a replacement 0.7 s, for a caller who asks every 0.2 s. That is one run of
@@ -68,6 +72,9 @@ A rolling restart with one replica away left at most 0.5 s between answers, and 
   A replica outside the view now acts only for a request of its own.
 - **One number got two records' files.** A change of view voided a reservation after the file was written, and the retry kept the number.
   Only one was ever offered, but `explain` could have read the other. A failed order could do the same before, and a number with a file is now passed over.
+
+Two tests of restores passed only by the order of their messages. One showed that, after a loss of disks under 0.6.0, a replica can take another's fresh
+pages for proof that the nodes keep orders, and so go on without an order that is lost. That is not fixed.
 
 ## Changing the replicas
 
