@@ -24,7 +24,7 @@ Liars can choose who is dark, by cutting nodes off.
 | **Pay for every subset** | Chosen. The rank already divides the risk among all of them, for mutings. So there is no new risk and no assumption, however often it happens. |
 
 [The results](../docs/results.md#outages) have the price. Calm sets grow by a third to two thirds, and with a third suspended, an attack fills them. Most of
-that is not the payment: 27 nodes with 8 liars and 3 missing are filled at the unpaid rank too. With 20 of 250 it is the payment, since the ramp was chosen with the cutoff
+that is not the payment: 27 nodes with 8 liars and 3 missing are filled at the unpaid rank too. With 20 of 250 it is the payment, probably since the ramp was chosen with the cutoff
 just over 69 whole votes.
 
 **Is the payment needed?** Liars who knew every score and every later question suspended the best 13 of 32, one at a time (`benchmarks/suspension.py --steered`).
@@ -56,7 +56,7 @@ Coverage needs no ration, so it only bounds what liars can cost. They can go dar
 A table of 167 of 250 nodes, on 25,000 cases, took 23 core-seconds on a busy machine. So each hub works out which suspension time alone would bring, and builds it while the time
 runs. Links end at different moments, so all that go dark within 2 s are taken together. A hub that guessed otherwise only builds again.
 
-On two cores, `benchmarks/outages.py` had answers 1.3 s after the time with 10 nodes, and 1.2 s after it with 40 nodes and 4,000 cases. The target was 10 s with 250.
+On two cores, `benchmarks/outages.py` had answers 1.3 s after the time with 10 nodes, and 1.2 s after it with 40 nodes and 4,000 cases. The target is 10 s with 250, and that size has not been run.
 
 ## How it was checked
 
