@@ -81,7 +81,8 @@ class Operating:
             try:
                 with explained_by(f"in the service {name}, " if names[1:] else ""):
                     reports[name] = await self._calibrate_for(caller, name, *own, request, seen)
-                seen = seen and max(seen, reports[name].epoch or 0)  # its own change is no conflict
+                if seen and reports[name].outcome != "unchanged":
+                    seen = reports[name].epoch  # its own change is no conflict
             except HubRefusal as refusal:
                 refusals.append(refusal)
         if refusals:
@@ -449,13 +450,16 @@ class Operating:
 
 
 def _of_all(reports: dict[str, api.CalibrationReport]) -> api.CalibrationReport:
-    """The first service's report, with the newest epoch, and a note on each of the others."""
+    """The first service's report, with the last epoch saved, and a note on each of the others."""
     (_, report), *others = reports.items()
     for name, each in others:
         size = f", with sets of {each.expected_set_size:.1f}" if each.expected_set_size else ""
         outcome = "needs no more" if each.outcome == "unchanged" else f"is calibrated{size}"
         report.notes += [f"The service {name} {outcome}", *(f"{name}: {e}" for e in each.notes)]
-        report.epoch = each.epoch
+        if each.outcome != "unchanged":  # or else its epoch may be another calibration's
+            report.epoch = each.epoch
+        if each.outcome == "saved":
+            report.notes.append(f"{name}: too few nodes have pinned epoch {each.epoch} yet")
     return report
 
 
