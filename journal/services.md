@@ -50,6 +50,15 @@ Each of these was one value where it had to be one for each service. None would 
 | A token's share of the hub and the nodes | While it flooded one service, none of its 10 questions to another was let in. Now all 10 are. |
 | The epoch before which to prune | A service that was seldom calibrated would have kept another's removed cases on disk, or lost its own history. |
 
+## What is still shared
+
+With two large tables of cutoffs among four services, a hub reached 1,680 MB while all followed a removal. So an epoch has one, and the
+[peak is 1,300 MB](../docs/results.md#services). On the same cases, planes took a service's mean set from 3.00 to 3.15.
+
+A flood of one service still raises another's p99 far more than the target of a half. The hub then runs at its full throughput, with long
+gaps between batches, and lets a question queue for 30% of its deadline. A throttle that watched other services' waits would be a
+new control loop, and could keep a busy service slow for good. It was not built, since a token's rate already bounds a flood.
+
 ## Wording tags
 
 A tag told charts from other findings within one epoch. The service's name now does that, and has the days in it, so that

@@ -150,7 +150,7 @@ _OPERATIONS = {
         role="read"),
     "recompute": _Operation(
         "post", "/v1/explanations", "Recompute a recorded answer", api.Explanation, api.AuditEntry,
-        ("not_found", "epoch_not_ready"), "read"),
+        ("not_found", "conflict", "epoch_not_ready"), "read"),
     "quarantine": _Operation(
         "put", "/v1/quarantines/{name}", "Cut a node off", codes=("conflict",), query=(_FORCE,)),
     "lift_quarantine": _Operation("delete", "/v1/quarantines/{name}", "Let a node back"),

@@ -79,8 +79,10 @@ def _epochs_changed(history: History) -> Iterator[str]:
     for number in _disputed((each.epoch, each.support_digest) for each in history.sightings):
         yield f"epoch {number} was seen with two sets of calibration scores"
     saved = [each for each in history.calibrations if each.outcome in ("acknowledged", "saved")]
-    for number in _disputed((each.epoch or 0, each.started_s) for each in saved):
-        yield f"two calibrations were both saved as epoch {number}"
+    for service in dict.fromkeys(each.service for each in saved):  # an epoch can hold one of each
+        own = [each for each in saved if each.service == service]
+        for number in _disputed((each.epoch or 0, each.started_s) for each in own):
+            yield f"two calibrations were both saved as epoch {number}"
 
 
 def _epochs_lost(history: History) -> Iterator[str]:

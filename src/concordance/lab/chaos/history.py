@@ -99,6 +99,7 @@ class Calibrated(Struct):
     outcome: str  # the report's, or the error's code
     epoch: int | None
     detail: str = ""
+    service: str | None = None  # as the request named it
 
 
 class Ordered(Struct):

@@ -84,6 +84,7 @@ class Rig:
             result = Calibrated(hub, started_s, time.monotonic(), report.outcome, report.epoch)
         except (Refusal, Unreachable) as failure:
             result = Calibrated(hub, started_s, time.monotonic(), failure.code, None, str(failure))
+        result.service = service
         self.history.calibrations.append(result)
         return result
 
