@@ -53,10 +53,25 @@ Sixty constants gained only 1 to 8% more than these twenty. What they learnt:
 My first descent scored only each question's 100 likeliest conditions, and claimed up to twice those gains. It had learnt to put chance on the
 conditions that nobody counted. A weighted sample of the others ended that.
 
+**Those constants failed on small general hospitals**, which were not among the three. Nine of 8,000 notes, on seed 8, gave these proxies.
+
+| | General, 8,000 notes | Synthetic, 4,000 |
+|---|---|---|
+| As it was | 130, 165 | 5.6, 8.0 |
+| The fitted constants | **227, 215** | 4.5, 5.7 |
+| With no benefit of the doubt | 120, 144 | 4.7, 6.1 |
+| With no fading | 163, 170 | 4.2, 5.6 |
+| With no fading, a third of the doubt, and less of the profiles | 100, 117 | 4.6, 6.2 |
+
+So a hospital moves to the last row as its rarity goes from 0.2 to 0.3. That row was chosen on these data. Six hospitals of 40,000 notes with
+5,000 conditions had also got worse, from 694 and 1,008 to 853 and 1,101, and were not run again. The next step is a descent that includes both.
+
 ## On fresh seeds
 
 [The results](../docs/results.md#the-scorer-of-070) have the real rule's figures. The gain under attack is smaller there than by the proxy. The eight largest hospitals
-lie there, and the proxy was tuned on hospitals that were larger than the rest.
+lie there, and the proxy was tuned on hospitals that were larger than the rest. Those runs, and the snoopers', came before the change for small hospitals.
+
+A reply took 18.4 µs where it had taken 16.5 at 4,000 notes, and 27.7 for 30.1 at 8,000. With 5,000 conditions it took 85 for 82. Each is one run on busy cores.
 
 ## Leaks
 

@@ -25,7 +25,7 @@ from concordance.node.search.own_conditions import find_own, names_of
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
 from concordance.node.search.rates import rarities_of, weigh
-from concordance.node.search.recipes import FOR_VOTES, PLAIN, Recipe
+from concordance.node.search.recipes import PLAIN, Recipe, for_votes
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.node.search.vectors import ENTRY
 from concordance.node.search.weighing import packed_prior
@@ -76,7 +76,7 @@ class Fitter:
         cases = find_cases(self._index, [each.names for each in self._candidates], self._floor)
         if not (counted := _count(self._index, cases, self._floor, self._shuffle, profiled.size)):
             return profiled
-        recipe = FOR_VOTES if self._index.tests_cells else PLAIN
+        recipe = for_votes(counted.rarity) if self._index.tests_cells else PLAIN
         names = self._names(counted.lexicon)
         rarities = rarities_of(counted.cells.patients)[names.conditions]
         gains = recipe.name + recipe.name_if_rare * rarities * rarities

@@ -32,7 +32,7 @@ class Recipe(NamedTuple):
 
 
 PLAIN = Recipe()  # for lists, and for snapshots from before 0.7.0, whose scores must not change
-FOR_VOTES = Recipe(
+_LARGE = Recipe(
     word=1.22,
     word_if_usual=0.13,
     pair=0.7,
@@ -50,3 +50,12 @@ FOR_VOTES = Recipe(
     unlent=2.5,
     profile_if_rare=4.7,
 )
+# Where much is unknown, that much doubt would spread a reply over most of the catalogue.
+_SMALL = _LARGE._replace(flatness=0, unknown=0.2, unlent=0.8, profile_if_rare=3)
+_LARGE_UNTIL, _SMALL_FROM = 0.2, 0.3
+
+
+def for_votes(rarity: float) -> Recipe:
+    """For a catalogue, in a hospital of this rarity."""
+    share = min(max((rarity - _LARGE_UNTIL) / (_SMALL_FROM - _LARGE_UNTIL), 0), 1)
+    return Recipe._make(a + share * (b - a) for a, b in zip(_LARGE, _SMALL, strict=True))
