@@ -57,7 +57,8 @@ With two large tables of cutoffs among four services, a hub reached 1,680 MB whi
 
 A flood of one service still raises another's p99 far more than the target of a half. The hub then runs at its full throughput, with long
 gaps between batches, and lets a question queue for 30% of its deadline. A throttle that watched other services' waits would be a
-new control loop, and could keep a busy service slow for good. It was not built, since a token's rate already bounds a flood.
+new control loop, and could keep a busy service slow for good. It was not built. The default rate of a token did not help on four cores,
+and a lower one was not tried. The questions that were lost ended as `unreachable`, not as refusals, and the cause has not been found.
 
 ## Wording tags
 
