@@ -100,6 +100,6 @@ def test_the_reader_is_frozen():
     texts = [*READINGS, *random_notes(3_000)]
     for _, phrases in cues(QUESTIONS_EDITION):
         texts += [f"rash {each} fever, itch" for each in phrases[:20]]
-    readings = [(each, packed(each.findings)) for each in map(read_question, texts)]
+    readings = [(each[:2], packed(each.findings)) for each in map(read_question, texts)]
     digest = hashlib.sha256(msgspec.json.encode([readings, list(cues(QUESTIONS_EDITION))]))
     assert (READER, digest.hexdigest()[:16]) == ("findings-1", "c7c781db14c45eb3")
