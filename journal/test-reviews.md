@@ -190,3 +190,36 @@ Judged by reading, by one who had written none of them.
 | `outside/recorders/full_disks.py` | Its new checks can fail | Any answer, or no call at all, fails the first. No answer fails the second. The third compares counts and not ids, so lines of retried or refused questions could hide a few missing ones. No node restarts on a full disk with `record.required` on. |
 | `faults/test_new_rule.py` | As strict for what is left | It lost the rolling upgrade, as no hub of that rule can link. It still requires a refusal in the old epoch, and a new epoch for the first answer. |
 | `epoch/test_rolled_back_backups.py` | As strict, with one more test | `freeze` only waits until the pause has taken hold. No assertion changed. |
+
+## Services, views, suspension and the reserve
+
+A model that wrote none of them read each change to an existing test or checker after `dcbdeccc`. It ran the tests that it changed,
+and the old forms of the tests of chosen victims and of a wrong clock.
+
+| Test | Verdict | Why |
+|---|---|---|
+| The checker's P6, with a reserve | **Too wide; mended** | Any change of reserve excused every missing bridge, even a calibration's. Now the answer must still serve the same rule but for its reserve and rank. Nothing tested either excuse, and both sides of each now are. |
+| The checker's P6 and P2, with suspension | As narrow as the promise; one check added | It took any number of suspended members on trust. 3A + 1 must now be left. |
+| The checker's P3 by service, and `last_change` | As strict | One number still has one record, and that field bears on no set. |
+| `known_issues/test_slow_restarts.py` | **Left too soon; mended** | `hub/test_restarts.py` times a weaker verdict, which counts only with a reserve. `known_issues/test_reserve.py` has what is left: a changed node counts, a liar keeps the outage, and a later hub misses a failed sample. |
+| `hub/test_audit_journal.py`, `test_audit_summaries.py` | **Weaker; mended** | Their power cuts now run a Python stand-in. Nothing showed that the native thread syncs after it writes and before it reports. A test under a preloaded library now does, and fails if it syncs first. |
+| `hub/test_http_api.py`, a long list | **Dropped; restored** | It is now `not_proven`, and only the outside check sent one over HTTP. |
+| `hub/test_http_api.py`, `use_after_free` | Narrow | It is off for one operation, whose erased confirmation is rightly a 200. |
+| `search/test_tables.py` | **Weaker; partly mended** | A mean of eight bounded no single table. Each must be within 0.15, where one was within 0.1 or 0.12. Cells are rounded by lot, and the worst of 32 was 0.14 off. |
+| `outside/PROMISES.md`, C4 | **Reworded; restored** | A promise stays on that list. Part 2 now has this and six other things that the manual promises less of. |
+| `epoch/test_reused_numbers.py`, a wrong clock | **Easier input**; the old test was wrong | Wiped nodes got their memory back from messages in flight. With a second's wait it fails at `dcbdeccc` too, and the manual needs a right clock if every disk is lost. |
+| `known_issues/test_chosen_victims.py` | Partly fixed, with an **easier input** | It now has ceilings, and teachers who are no victims: coverage goes from 100% to 98%. With neither, it still goes from 59% to 4%. Large sets keep an expected failure. |
+| A model knows no word of its teaching cases | As strict, of a **weaker promise** | The old input must still hold where the model recalls nothing. Otherwise three cases' words may be in it, and a snooper may guess 29% where 25% was the limit. Chance is 20%. |
+| `test_p7_the_bound_with_a_floor…`, `test_p8_no_lesson_takes…` | As strict | Without ceilings each is the old test. |
+| `faults/test_one_replica_down.py` | Fixed, with an **easier budget** | Seven nodes have the default of 1, and had 2. With 2 the outage stays, as the manual says. |
+| `faults/test_outages.py`, `outside/outages.py` | Stricter, of a rule that changed | Writes must now go on. A revocation with no majority is still tried, with three replicas down. |
+| `known_issues/`: a revoked replica, a slow batch, false alarms | Fixed, and as strict | Each has its old input in an ordinary test. The secret and more frequent outliers keep expected failures. |
+| `wire/test_pump.py`, `test_stream.py`, `hub/test_slow_pump.py` | As strict, or stricter | The same faults go through real TLS, and a moment without memory may lose no frame. The first is skipped where Python hides its OpenSSL. |
+| `hub/test_list_lengths.py`, `outside/record.py` | As strict, of a **wider limit** | Both sides of a tenth are tried, and the extra candidates must be unweighed. |
+| `hub/test_cohorts.py`, `cds/`, the page's warning, handicaps | Gone with their mechanisms | Services took the place of tags. Another form is still refused. |
+| `search/test_fitting.py`, and the digests of scores and sets | Outdated | The scorer and an unreleased sample changed. Earlier editions' digests did not. |
+| `simulation/` | Stricter, with other runs | A new shift changes what each seed draws. No seed in `test_seeds.py` has views, which begin at 1000. |
+
+**The reserve's proof** holds for one try at a hub that saw every failure. A sample that misses 2.5% once in 1,000, and a rank for the other 2.5%, add up to 5%.
+It needs one failure to spoil the sample for all, but only a hub that was following that node's sweep did so. Any other dropped the node and counted the
+rest, which is [the argument that was found wrong](reserve.md#the-bound). A default that lets a changed node count, and gives retries 92.5%, should be off.

@@ -46,6 +46,22 @@ int ftruncate64(int file, off_t size) {
 int ftruncate(int file, off_t length) { return ftruncate64(file, length); }
 """
 
+# A sync is slow, and then leaves in the folder $SYNCED what its file held when it began.
+KEEPING_SYNCED_BYTES = """
+#include <string.h>
+int fdatasync(int file) {
+    char link[64], path[4096] = "", copy[4096], part[4096], bytes[65536];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    readlink(link, path, sizeof path - 1);
+    snprintf(copy, sizeof copy, "%s%s", getenv("SYNCED"), strrchr(path, '/'));
+    snprintf(part, sizeof part, "%s/%ld", getenv("SYNCED"), syscall(SYS_gettid));
+    int from = open(path, O_RDONLY), to = open(part, O_WRONLY | O_CREAT, 0600);
+    for (ssize_t size; (size = read(from, bytes, sizeof bytes)) > 0;) write(to, bytes, size);
+    close(from), close(to), usleep(5000);
+    return rename(part, copy);
+}
+"""
+
 _HEADERS = "fcntl", "stdio", "stdlib", "sys/syscall", "unistd"
 
 

@@ -77,6 +77,47 @@ def test_p6_an_answer_soon_after_a_change_must_have_the_earlier_sets(history):
     breaks(history, "P6 slack", "lacks the sets of epoch 1")
 
 
+def faults_of(history, words):
+    return [each for each in check(history) if words in each.detail]
+
+
+@pytest.mark.parametrize("first", [False, True], ids=["start", "end"])
+def test_p6_a_reserve_excuses_only_a_rule_that_differs_in_nothing_else(history, first):
+    history.bridge_s = 60
+    history.epochs[2 - first].summary.reserve = 0.025
+    assert faults_of(history, "lacks the sets of epoch 1")
+    history.epochs[2] = copy.deepcopy(history.epochs[1])
+    summary = history.epochs[2].summary
+    summary.number, summary.rank = 2, summary.rank + (1 if first else -1)
+    assert faults_of(history, "lacks the sets of epoch 1")
+    summary.reserve = 0 if first else 0.025
+    assert not faults_of(history, "lacks the sets of epoch 1")
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "is_excused"), [(0, 2, False), (0, 3, True), (1, 3, False), (3, 0, False)]
+)
+def test_p6_only_suspending_more_than_the_budget_needs_no_bridge(
+    history, before, after, is_excused
+):
+    history.bridge_s = 60
+    for number, count in (1, before), (2, after):
+        history.epochs[number].summary.suspended = tuple(NODES[len(NODES) - count :])
+    assert is_excused != bool(faults_of(history, "lacks the sets of epoch 1"))
+
+
+@pytest.mark.parametrize(
+    ("count", "is_named", "words"),
+    [(1, True, None), (1, False, "does not name those"), (4, True, "only 3 members left")],
+)
+def test_p2_suspended_members_are_named_and_3a_and_one_stay(history, count, is_named, words):
+    summary, answer = history.epochs[1].summary, history.calls[0].answer
+    summary.budget, summary.suspended = 1, tuple(NODES[-count:])
+    history.calls, answer.suspended = history.calls[:1], list(summary.suspended * is_named)
+    found = [each.detail for each in check(history) if each.promise == "P2 refusal"]
+    assert [words in each for each in found] == [True] if words else not found
+
+
 def test_p1_low_coverage_in_one_epoch_is_not_hidden_by_another(history):
     hide_answer(history, [i for i in UNTRACED if i > 600][:55])
     breaks(history, "P1 coverage", "epoch 2 covered")

@@ -4,6 +4,8 @@ import asyncio
 import errno
 import os
 import random
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -14,6 +16,7 @@ from concordance.hub.audit.blocks import StoredSummary
 from concordance.hub.audit.frames import Frames, lots_of, pending_of
 from concordance.hub.audit.journal import Journal
 from concordance.hub.audit.journal_file import journal_files, read
+from tests.shims import KEEPING_SYNCED_BYTES, preloading
 
 CATALOGUES = [bytes([number]) * 5_000 for number in range(20)]
 
@@ -47,6 +50,32 @@ def test_every_write_is_in_its_file_by_the_time_that_it_is_reported(tmp_path):
         assert synced == given == on_disk(tmp_path)
 
     asyncio.run(main())
+
+
+async def cut_the_power_at_each_report(folder, synced_folder):
+    """Runs under the shim, since no mock reaches the thread."""
+    journal, dice, reported, lost = Journal(folder, folder, int), random.Random(3), [], []
+
+    def report(some):
+        reported.extend(some)
+        lost.extend(each for each in some if each not in on_disk(synced_folder))
+
+    for number in range(100):
+        some = pending(number, size_bytes=dice.choice([9, 6_000]))
+        journal.add(lots_of(some), 1, lambda some=some: report(some))
+        await asyncio.sleep(dice.choice([0, 0.002]))
+    await journal.end_files()
+    assert (len(reported), len(lost)) == (100, 0)
+
+
+def test_a_power_cut_loses_no_write_that_the_real_thread_has_reported(tmp_path):
+    for each in (folders := [tmp_path / "data", tmp_path / "synced"]):
+        each.mkdir()
+    code = "from tests.hub.test_audit_writer import *\n"
+    code += "asyncio.run(cut_the_power_at_each_report(*map(Path, sys.argv[1:])))"
+    shim = preloading(KEEPING_SYNCED_BYTES, tmp_path) | {"SYNCED": str(folders[1])}
+    root = Path(__file__).parents[2]
+    subprocess.run([sys.executable, "-c", code, *folders], env=shim, cwd=root, check=True)
 
 
 def test_a_failed_write_hides_no_later_one_from_a_reader(tmp_path):

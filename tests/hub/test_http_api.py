@@ -61,6 +61,14 @@ def test_an_oversized_body_gets_413(shared_cluster):
     assert (status, problem["code"]) == (413, "too_large")
 
 
+def test_a_list_far_longer_than_the_cases_is_refused(shared_cluster):
+    question = labelled(shared_cluster)[0].question
+    asked = {"question": question, "candidates": [*map(str, range(56))]}
+    status, _, problem = call(shared_cluster, asked)
+    assert (status, problem["code"]) == (422, "not_proven")
+    assert "lists longer than 50" in problem["detail"]
+
+
 def headers_of(cluster, path, token=None):
     connection = http.client.HTTPConnection(cluster.urls["hub-0"].removeprefix("http://"))
     with closing(connection):

@@ -74,7 +74,10 @@ def in_a_night(test):
     async def main(folder):
         await test(await Night(folder).begin())
 
-    return lambda tmp_path: asyncio.run(main(tmp_path))
+    def run(tmp_path):
+        asyncio.run(main(tmp_path))
+
+    return run
 
 
 @in_a_night

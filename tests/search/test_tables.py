@@ -39,6 +39,7 @@ def test_counts_are_near_the_true_rates(tmp_path, coded):
     for sign, rate in ("podagra", 0.7), ("aura", 0.35):
         cells = [phrases(each, "gout")[sign] for each in nights]
         assert sum(each.count / each.of for each in cells) / 8 == pytest.approx(rate, abs=0.08)
+        assert [each.count / each.of for each in cells] == pytest.approx([rate] * 8, abs=0.15)
     gout = phrases(shown := nights[0], "gout")
     usual = phrases(shown, None)["podagra"]
     assert usual.count / usual.of == pytest.approx((0.7 + 0.35 + 4 * 0.08) / 6, abs=0.05)

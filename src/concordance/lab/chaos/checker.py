@@ -61,6 +61,8 @@ def _answers_past_the_budget(history: History) -> Iterator[str]:
             absent |= members - answer.trace.support.keys()
         if len(absent) > epoch.summary.budget:
             yield f"{answer.answer_id} was given with {len(absent)} nodes silent"
+        elif epoch.summary.suspended and len(members) <= 3 * epoch.summary.budget:
+            yield f"{answer.answer_id} was given with only {len(members)} members left"
         elif {*answer.suspended} != {*epoch.summary.suspended}:
             yield f"{answer.answer_id} does not name those that its epoch has suspended"
         elif unlisted := sorted(absent - {*answer.missing, *answer.muted}):
@@ -214,29 +216,39 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
     for call, answer in answers:
         last_asked_s[answer.epoch] = max(call.sent_s, last_asked_s.get(answer.epoch, 0))
     rules = {number: _own_rule(detail) for number, detail in history.epochs.items()}
+    twins = {number: _own_rule(e, reserve=0, rank=0) for number, e in history.epochs.items()}
+    reserves = {number: each.summary.reserve for number, each in history.epochs.items()}
+
+    def stands_for(own: int, earlier: int) -> bool:
+        """No bridge joins two rules that differ only in their reserve."""
+        compared = rules if reserves[own] == reserves[earlier] else twins
+        return compared[own] == compared[earlier]
+
     for call, answer in answers if history.bridge_s else ():
         bridged = (
             answer.trace.bridged if answer.trace else history.epochs[answer.epoch].summary.bridges
         )
-        served = {rules[number] for number in (answer.epoch, *bridged)}
+        served = answer.epoch, *bridged
         for number, asked_s in last_asked_s.items():
             is_soon = number < answer.epoch and (call.returned_s or 0) < asked_s + history.bridge_s
-            is_dropped = is_soon and rules[number] not in served
-            if is_dropped and not _is_exposed(history.epochs, number, answer.epoch):
+            is_dropped = is_soon and not any(stands_for(each, number) for each in served)
+            if is_dropped and not _was_stopped(history.epochs, number, answer.epoch):
                 yield f"{answer.answer_id} lacks the sets of epoch {number}, which had just ended"
 
 
-def _is_exposed(epochs: Mapping[int, EpochDetail], earlier: int, later: int) -> bool:
-    """Whether the manual says that no bridge need serve the earlier epoch in the later one."""
+def _was_stopped(epochs: Mapping[int, EpochDetail], earlier: int, later: int) -> bool:
+    """Whether so many of its members have since been suspended that no bridge need serve it."""
     old = epochs[earlier].summary
+    serving = {*old.members} - {*old.suspended}
     return any(
-        len({*new.suspended} - {*old.suspended}) > old.budget or new.reserve != old.reserve
+        len(serving.intersection(new.suspended)) > old.budget
         for new in (each.summary for number, each in epochs.items() if earlier < number <= later)
     )
 
 
-def _own_rule(detail: EpochDetail) -> int:
+def _own_rule(detail: EpochDetail, **ignored: int) -> int:
     summary = replace(detail.summary, number=0, parent=0, digest="", bridges=(), last_change=0)
+    summary = replace(summary, **ignored)
     return hash(msgspec.json.encode(replace(detail, summary=summary, others=[])))
 
 
