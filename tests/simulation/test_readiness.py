@@ -10,7 +10,7 @@ from urllib.request import urlopen
 import pytest
 
 from concordance.client.errors import Refusal, TooManyMissing
-from concordance.hub.answering import answerer
+from concordance.hub.answering import deciding
 from tests.clusters import eventually
 from tests.end_to_end.test_monitoring import scrape
 
@@ -87,7 +87,7 @@ def test_nodes_that_are_late_only_part_of_the_time_are_named_throughout(consorti
 def test_a_hub_that_raises_on_every_question_says_so_and_pages(consortium, monkeypatch):
     cluster = consortium.cluster
     with monkeypatch.context() as patch:
-        patch.setattr(answerer, "describe_kept", lambda *_: 1 / 0)
+        patch.setattr(deciding, "describe_kept", lambda *_: 1 / 0)
         with pytest.raises(Refusal, match="internal_error"):
             consortium.ask("hub-0")
         time.sleep(1)
