@@ -10,7 +10,9 @@ from pathlib import Path
 import pytest
 
 from concordance.errors import ConcordanceError
+from concordance.files.documents import ReadOptions
 from concordance.files.exclusions import Exclusions
+from concordance.files.plain import Columns
 from concordance.files.references import Reference
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig, ScorerConfig
@@ -165,6 +167,11 @@ def test_notes_and_reference_documents_never_meet(tmp_path):
         {"Patient_ID": "7"},
         {"MRN": "7"},
         {"subject": {"reference": "Patient/7"}},
+        {"PAT_MRN_ID": "7"},
+        {"patient_identifier": "7"},
+        {"visit_occurrence_id": 7},
+        {"Medical Record Number": "7"},
+        {"metadata": [{"patient_id": "7"}]},
         {"diagnoses": ["M10"]},
         {"text": "Mrs Jones has gout."},
         {"text": "Gout. MRN: 4471923"},
@@ -186,6 +193,7 @@ def test_a_reference_document_that_names_a_patient_is_refused(tmp_path, more, is
         ("a.ndjson", '{"resourceType": "DocumentReference", "id": "1"}', "about no patient"),
         ("a.csv", "note_id,note_text,person_id\n1,Gout,7\n", "id"),
         ("patient-7/a.txt", "Gout", "looks like a patient's"),
+        ("patient-7/a.csv", "id,text\n1,Gout\n", "looks like a patient's"),
         ("a.pdf", "Gout", r"\.jsonl"),
     ],
 )
@@ -194,6 +202,31 @@ def test_patients_files_are_no_reference_documents(tmp_path, name, content, caus
     path.write_text(content)
     with pytest.raises(ConcordanceError, match=cause):
         snapshots.build(tmp_path, [], reference=[tmp_path / "source"])
+
+
+@pytest.mark.parametrize("named", ["patient-7/letters", "patient-7/letters/a.txt"])
+def test_nor_is_a_part_of_a_patients_folder(tmp_path, named):
+    (tmp_path / "patient-7" / "letters").mkdir(parents=True)
+    (tmp_path / "patient-7" / "letters" / "a.txt").write_text("Gout")
+    with pytest.raises(ConcordanceError, match="looks like a patient's"):
+        snapshots.build(tmp_path, [], reference=[tmp_path / named])
+
+
+@pytest.mark.parametrize("column", ["patient", "diagnoses"])
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [("a.csv", "id,text,Own\n1,Gout,7\n"), ("a.jsonl", '{"id": 1, "text": "Gout", "Own": 7}')],
+)
+def test_nor_is_a_row_with_a_column_that_the_run_names_for_notes(tmp_path, column, name, content):
+    (path := tmp_path / name).write_text(content)
+    with pytest.raises(ConcordanceError, match="about no patient"):
+        options = ReadOptions(Columns(**{column: "Own"}))
+        snapshots.build(tmp_path, [], reference=[path], options=options)
+
+
+def test_a_guidelines_own_fields_name_no_patient(tmp_path):
+    more = {"pathway_id": "7", "patient_group": "adults", "metadata": {"source": "a.pdf"}}
+    assert open_reference(indexed(tmp_path, [GUIDES[0] | more]))
 
 
 def test_a_notes_text_cannot_also_be_a_reference_document(tmp_path):

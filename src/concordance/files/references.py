@@ -5,7 +5,7 @@ patient. Hospitals' exports hold nothing but patients' records, and have no read
 """
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -13,7 +13,7 @@ import msgspec
 from concordance.files.markup import NoText, plain_text
 from concordance.files.omissions import Omissions
 from concordance.files.parquet import ParquetRows
-from concordance.files.plain import PATIENT_FOLDER
+from concordance.files.plain import PATIENT_FOLDER, Columns
 from concordance.files.rows import NULLS, CsvRows, as_name, json_rows
 from concordance.files.streams import (
     JSON_LINES_SUFFIXES,
@@ -30,13 +30,16 @@ from concordance.reading.identifiers import identifiers_in
 MAX_CHARACTERS = 10_000_000
 
 _ABOUT_A_PATIENT = re.compile(
-    r"(?:patient|pt|person|subject|encounter|visit|hadm)(?:.?(?:id|ref|reference|name|no|number))?"
-    r"|mrn|dob|birth.?date|date.?of.?birth|nhs.?(?:no|number)|diagnoses|resourcetype"
+    r"(?:patient|pt|person|subject|encounter|visit|admission|hadm|pat(?![a-z]))"
+    r"(?:.*(?:id|identifier|key|ref|reference|name|no|number|source.?value))?"
+    r"|.*mrn.*|csn|ssn|(?:nhs|(?:medical.?)?record).?(?:no|number)"
+    r"|dob|birth.?(?:date|day)|date.?of.?birth|diagnoses|resourcetype"
 )
 # A guideline has its publisher's address and phone number.
 _PATIENTS_IDENTIFIERS = "a name", "a birth date", "a record number", "a national id"
 _PROSE = Conventions(refuses=False)
 _LAYOUT = "id", "text"
+_EMPTY: tuple[object, ...] = None, "", []
 
 
 class Reference(msgspec.Struct, frozen=True, gc=False):
@@ -48,23 +51,31 @@ class Reference(msgspec.Struct, frozen=True, gc=False):
 
 
 def read_references(
-    files: Iterable[tuple[Path, Path]], omissions: Omissions
+    files: Iterable[tuple[Path, Path]], omissions: Omissions, of_notes: Columns
 ) -> Iterator[Reference]:
     """From each file, which is given with the source that it was found in."""
+    named = [as_name(each) for each in (of_notes.patient, of_notes.diagnoses) if each]
     for source, path in files:
-        for line, fields in _rows_of(source, path):
+        for part in filter(PATIENT_FOLDER.fullmatch, path.parent.parts):
+            raise UnreadableFile(f"{path}: the folder {part!r} looks like a patient's")
+        for line, fields in _rows_of(source, path, named):
             try:
-                if document := reference_in(fields, omissions):
+                if document := reference_in(fields, omissions, named):
                     yield document
             except ValueError as error:
                 where = error_at(path, line, error) if line else UnreadableFile(f"{path}: {error}")
                 raise where from None
 
 
-def reference_in(fields: Mapping[str, object], omissions: Omissions) -> Reference | None:
-    """None if it has no text. Raises `ValueError` if it may be a patient's."""
-    given = {as_name(key): value for key, value in fields.items() if value not in (None, "", [])}
-    if keys := [key for key in given if _ABOUT_A_PATIENT.fullmatch(key)]:
+def reference_in(
+    fields: Mapping[str, object], omissions: Omissions, named: Collection[str] = ()
+) -> Reference | None:
+    """None if it has no text. Raises `ValueError` if it may be a patient's.
+
+    `named` are further keys that the operator has said are about a patient.
+    """
+    given = {as_name(key): value for key, value in fields.items() if value not in _EMPTY}
+    if keys := [key for key in _keys_in(given) if key in named or _ABOUT_A_PATIENT.fullmatch(key)]:
         raise ValueError(f"a reference document is about no patient, but this has {keys[0]!r}")
     if str(given.get("reference")).casefold() in ("false", "0", "no"):
         raise ValueError("its `reference` says that this is no reference document")
@@ -91,12 +102,23 @@ def reference_in(fields: Mapping[str, object], omissions: Omissions) -> Referenc
     return Reference(id, text, title)
 
 
-def _rows_of(source: Path, path: Path) -> Iterator[tuple[int, Mapping[str, object]]]:
+def _keys_in(fields: dict[str, object]) -> Iterator[str]:
+    """Those that have a value, at any depth."""
+    unseen: list[object] = [fields]
+    while unseen:
+        if isinstance(value := unseen.pop(), dict):
+            yield from (as_name(key) for key, each in value.items() if each not in _EMPTY)
+            unseen += value.values()
+        elif isinstance(value, list):
+            unseen += value
+
+
+def _rows_of(
+    source: Path, path: Path, named: Collection[str]
+) -> Iterator[tuple[int, Mapping[str, object]]]:
     suffix = format_suffix(path)
     if suffix in (".txt", ".md", ".html", ".htm"):
         relative = path.relative_to(source.parent if path == source else source)
-        for part in filter(PATIENT_FOLDER.fullmatch, (source.name, *relative.parent.parts)):
-            raise UnreadableFile(f"{path}: the folder {part!r} looks like a patient's")
         yield 0, {"id": relative.as_posix(), "text": read_text(path)}
     elif suffix in JSON_LINES_SUFFIXES or path is STANDARD_INPUT:
         decode = msgspec.json.Decoder(dict[str, object]).decode
@@ -108,7 +130,7 @@ def _rows_of(source: Path, path: Path) -> Iterator[tuple[int, Mapping[str, objec
             if is_parquet
             else CsvRows(path, read_lines(path), [_LAYOUT])
         )
-        wanted = (*_LAYOUT, "title", "reference")
+        wanted = (*_LAYOUT, "title", "reference", *named)
         names = [each for each in table.names if each in wanted or _ABOUT_A_PATIENT.fullmatch(each)]
         yield from ((at, dict(zip(names, row, strict=True))) for at, row in table.select(*names))
     else:

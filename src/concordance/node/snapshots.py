@@ -131,7 +131,7 @@ def build(
         exclusions = earlier.plus(given)
         excluding = ExclusionFilter(exclusions, sources=True, vouched=options.lists_give_every_name)
         names = stored_names.StoredNames(excluding)
-        with _references_into(directory, reference, omissions) as (apart, references):
+        with _references_into(directory, reference, options, omissions) as (apart, references):
             hearers = names.known_as, None, names.named_as, references
             notes = apart.notes(read_documents(sources, options, omissions, directory, *hearers))
             write_snapshot(directory, names.meeting(excluding.apply(notes, omissions)), progress)
@@ -174,7 +174,7 @@ def build(
 
 @contextmanager
 def _references_into(
-    directory: Path, sources: Sequence[Path], omissions: Omissions
+    directory: Path, sources: Sequence[Path], options: ReadOptions, omissions: Omissions
 ) -> Iterator[tuple[KeptApart, Callable[[Reference], None]]]:
     """Indexes these, and any that the block finds among the notes that it indexes."""
     files = [(source, path) for source in sources for path in source_files(source, omissions)]
@@ -185,7 +185,7 @@ def _references_into(
             apart.reference(document)
             writer.add(document)
 
-        for document in read_references(files, omissions):
+        for document in read_references(files, omissions, options.columns):
             add(document)
         yield apart, add
         apart.check()

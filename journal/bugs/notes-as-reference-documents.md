@@ -1,0 +1,18 @@
+# Notes that named their patients were indexed as reference documents
+
+**Found by** a second reading, before any release had reference documents.
+
+**How it showed.** `node index` with `--patient-column PAT_MRN_ID --reference notes.csv` indexed every note with no privacy floor.
+So did a file whose patient was under `metadata`, a table in the folder `patient-7`, and `--reference patient-7/a.txt`. The manual
+says that a run stops at each of those.
+
+**Cause.** The reader of reference documents knew a short list of keys, at the top level only, and was not told the run's own
+columns. It looked at folders only for text files, and only from the source down.
+
+**Fix.** It gets the columns that the run names for notes, looks at keys at any depth, and knows the longer spellings that exports
+use. Every folder in the path counts, whatever the file's kind.
+
+**Test.** Seventeen cases in `tests/node/test_reference_documents.py`.
+
+**What is left.** A patient's column with a name of its own, which the run does not name, can't be told from any other. A guideline
+with a nested key such as `subject`, or under a folder such as `p1`, is now refused, and the message names the cause.
