@@ -221,6 +221,11 @@ def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path
     # A 503 is a documented refusal, and a schema can't say that candidates must differ. Any
     # undocumented status, a 500 too, fails status_code_conformance.
     excused = "not_a_server_error,positive_data_acceptance"
+    # An erased confirmation reads as `erased`, since hubs must go on refusing a new one.
+    (tmp_path / "schemathesis.toml").write_text(
+        '[[operations]]\ninclude-name = "GET /v1/confirmations/{id}"\n'
+        "checks.use_after_free.enabled = false\n"
+    )
     command = [
         *(sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.urls['hub-0']}/openapi.json"),
         *("--header", f"Authorization: Bearer {cluster.admin_token}", "--seed", "0"),
