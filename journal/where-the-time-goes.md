@@ -75,3 +75,8 @@ My wrong guesses: I expected the large hospitals' scorers to make the tail, but 
 One run's stalls fell into the load before the one that they were meant for, so its two labels are swapped back in the printed tables.
 
 The cluster took 330 core-hours. Half of that went on indexing and fitting.
+
+## After the last changes
+
+The client now keeps to near hubs, slow copies no longer go to every hub, and the longer gap is back. Do those undo the loss above, and how far is the limit then?
+Only real delays can show that. Nodes were not the limit, so nearly free scorers on 15 machines will do.
