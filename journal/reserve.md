@@ -46,3 +46,13 @@ The floor is 285 cases, or 11.4 s. The table is built from the third second on, 
 ramp gave 57 with three missing, and choosing it takes too long. I first bridged out of the reserve, which would have kept those sets for another minute, to save 30 s
 of outage. The reserve's sets contain the ordinary ones unless a node has changed, so no bridge is kept, and the manual states that limit.
 For the same reason no reserve is taken if the sweeps end within 5 s, or if the sample is over half of a sweep. With 250 nodes a sweep is about 256 cases anyway.
+
+## Why it is off by default
+
+It was first on for everyone. A second reading found that it does not meet the target, which was 15 s *with no changed node counting*.
+A node that has changed only outside the sample counts until its sweep gets there. The rank pays for that on a first question, but
+a retry across the start or end gets 92.5%, and the other cohorts and the strata prove nothing. Nobody had asked for those weaker promises.
+
+So `reserve_for_restarts` must be set. Without it no replica proposes a reserve, and a starting hub waits for the sweeps as it did before.
+Every replica still ends one, so that turning the setting off can't leave a reserve in place. A hub without the setting does count early in
+an epoch that another has saved, as P5 demands. Having it propose the end at once would make two replicas undo each other's epochs for the whole night.

@@ -1,4 +1,4 @@
-"""What is left of slow restarts, and what a reserve gives up to shorten them."""
+"""What `reserve_for_restarts` gives up to shorten slow restarts, and what is left of them."""
 
 import asyncio
 

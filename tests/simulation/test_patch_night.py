@@ -17,7 +17,7 @@ QUESTION_S = 0.04
 
 
 @pytest.fixture
-def consortium(make_consortium, tmp_path):
+def by_default(make_consortium, tmp_path):
     write_workload(tmp_path, hospitals=4, documents=300, seed=0, plain=True)
     consortium = make_consortium(tmp_path, budget=1, scorer=FACTORY, bridge_s=60)
     consortium.first_epoch(1_000)
@@ -25,6 +25,14 @@ def consortium(make_consortium, tmp_path):
         world.host(name).scoring_s = QUESTION_S
         consortium.cluster.configure(name, scorer=ScorerConfig(FACTORY))  # one call at a time
     return consortium
+
+
+@pytest.fixture
+def consortium(by_default):
+    for hub in by_default.hubs:
+        by_default.cluster.configure(hub, reserve_for_restarts=True)
+        by_default.cluster.restart(hub)
+    return by_default
 
 
 def seconds_to_answer(consortium, limit_s):
@@ -40,6 +48,16 @@ def seconds_to_answer(consortium, limit_s):
 
 def epoch_of(consortium):
     return consortium.cluster.status("hub-0").epoch
+
+
+def test_p1_by_default_no_node_counts_before_it_has_repeated_every_case(by_default):
+    before, names = epoch_of(by_default), [*by_default.nodes, *by_default.hubs]
+    by_default.cluster.stop(*names)
+    by_default.cluster.restart(*names, wait=False)
+    took_s = seconds_to_answer(by_default, 120)
+    print(f"answered after {took_s:.1f} s")
+    assert took_s >= 1_000 * QUESTION_S
+    assert epoch_of(by_default).number == before.number
 
 
 @pytest.mark.parametrize("with_hubs", [False, True], ids=["nodes", "hubs too"])

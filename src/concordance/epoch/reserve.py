@@ -1,9 +1,9 @@
 """Answers from members that have restarted, and have repeated only a sample of their scores.
 
 A plug-in's new process is missing until it has repeated every stored reply. If more than the budget
-restart together, nothing is answered for that long. Hubs then save an epoch with a *reserve*: half
-of the miss rate is set aside for changes that nobody has seen, and the rank is for the other half.
-In that epoch a process counts once it has repeated the *sample*.
+restart together, nothing is answered for that long. With `reserve_for_restarts`, hubs then save an
+epoch with a *reserve*: half of the miss rate is set aside for changes that nobody has seen, and the
+rank is for the other half. In that epoch a process counts once it has repeated the *sample*.
 
 Every process gets the same sample, from the main cohort. Take the questions on which any process
 that has restarted scores otherwise than it was calibrated. If they are more than the reserve, the

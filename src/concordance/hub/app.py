@@ -110,7 +110,7 @@ class Hub:
         links.marks.tell = peers.tell_marks
         peers.marks, peers.on_marks = links.marks.heard, links.hear_marks
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared, saved.passed)
-        drift.tell = peers.tell_of_replays
+        drift.tell, drift.expects_reserve = peers.tell_of_replays, config.reserve_for_restarts
         if config.is_replica:
             drift.own_share = slice(
                 sum(e < config.name for e in peers.names), None, len(peers.names) + 1
@@ -155,7 +155,7 @@ class Hub:
                 calibrator,
                 Promoter(own, links, peers, confirmations, calibrator),
                 Muting(own, outages, orders, config.automatic_muting),
-                Reserving(own, links),
+                Reserving(own, links, may_begin=config.reserve_for_restarts),
                 LiveWatch(confirmations.sample if audit else None, own.service),
                 ListLengths(),
             )

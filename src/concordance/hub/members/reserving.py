@@ -26,10 +26,10 @@ _BUILD_AFTER_S, _BEGIN_AFTER_S, _END_AFTER_S = 3.0, 5.0, 3.0
 
 
 class Reserving:
-    """One hub's part for one service. Only a replica proposes."""
+    """One hub's part for one service. Only a replica proposes, and any of them ends a reserve."""
 
-    def __init__(self, epochs: ServiceEpochs, links: NodeLinks) -> None:
-        self._epochs, self._links = epochs, links
+    def __init__(self, epochs: ServiceEpochs, links: NodeLinks, *, may_begin: bool) -> None:
+        self._epochs, self._links, self._may_begin = epochs, links, may_begin
 
     async def run(self) -> None:
         """Until cancelled."""
@@ -43,11 +43,11 @@ class Reserving:
                 if is_needed != was_needed:
                     was_needed, since_s = is_needed, time.monotonic()
                 lasted_s, record = time.monotonic() - since_s, epoch.record
-                if record.reserve or not is_needed:
+                if not (is_wanted := self._may_begin and is_needed and not record.reserve):
                     self._epochs.tables.forget_ahead(self)
                 if record.reserve and not is_needed and lasted_s >= _END_AFTER_S:
                     await self._propose(epoch, _draft(epoch, 0))
-                elif not record.reserve and is_needed and lasted_s >= _BUILD_AFTER_S:
+                elif is_wanted and lasted_s >= _BUILD_AFTER_S:
                     if not (draft := _draft(epoch, reserve_for(record.alpha))).record.rank:
                         continue
                     await self._epochs.tables.build_ahead(self, [draft])

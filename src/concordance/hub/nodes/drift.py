@@ -111,6 +111,7 @@ class DriftCheck:
         self.passed = dict(passed or {})  # likewise
         self.tell: Callable[[AboutReplays], None] = lambda news: None  # the other hubs
         self.own_share = slice(0)  # of a sweep's first cases, which this hub asks before the rest
+        self.expects_reserve = False  # whether an epoch with one may end a long wait for sweeps
         self.silent: set[str] = set()  # the nodes that gave no scores at their last check
         # By name: the process that passed its first replays.
         self.cleared = dict(cleared or {})
@@ -145,7 +146,7 @@ class DriftCheck:
             passed, needed = verdicts.count(None), len(record.serving) - record.budget
             at_work = verdicts.count(UNCHECKED) + verdicts.count(PROVING)
             is_awaited = passed < needed <= passed + at_work
-            if is_awaited and self._is_shown(record):  # it has a reserve, or one may follow
+            if is_awaited and (record.reserve or self.expects_reserve) and self._is_shown(record):
                 is_awaited = passed + len(self.sampling(record)) < needed
             return key not in self._subjects or not is_awaited  # a later epoch may have ended it
 
