@@ -25,6 +25,7 @@ from concordance.measure.node_scoring import newest_scorer, read_labelled, score
 from concordance.measure.score_files import save_part
 from concordance.node.config import NodeConfig
 from concordance.node.scorer import OpenScorer
+from concordance.reading.questions import read_question
 from concordance.wire.catalogue import Catalogue
 
 _MOST_QUESTIONS = 25_000  # every liar holds them all in memory
@@ -89,6 +90,8 @@ def _record(
 
 
 def _score(scorer: OpenScorer, questions: list[CalibrationQuestion], replies: list[bytes]) -> None:
+    for first in questions[:1]:
+        read_question(first.question)  # compiling the reader's rules is not the scorer's time
     started_s, allowance_s = time.monotonic(), _FIRST_ALLOWANCE_S
     for asked in questions:
         allowance_s = min(allowance_s + _ALLOWANCE_PER_QUESTION_S, _MOST_ALLOWANCE_S)
