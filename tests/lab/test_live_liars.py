@@ -43,6 +43,7 @@ def support_for_answer(answer, question, name):
 def cluster(tmp_path_factory, small_workload):
     recipe = Recipe(small_workload, hubs=1, budget=2, deadline_ms=2000)
     with Cluster.create(tmp_path_factory.mktemp("liars"), recipe) as cluster:
+        cluster.configure("hub-0", automatic_muting=False)  # or a slow restart gets a liar muted
         cluster.up()
         calibrate(cluster, 300)
         yield cluster
