@@ -223,7 +223,7 @@ def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path
     excused = "not_a_server_error,positive_data_acceptance"
     # An erased confirmation reads as `erased`, since hubs must go on refusing a new one.
     (tmp_path / "schemathesis.toml").write_text(
-        '[[operations]]\ninclude-name = "GET /v1/confirmations/{id}"\n'
+        '[[operations]]\ninclude-name = "GET /v1/confirmations/{answer_id}"\n'
         "checks.use_after_free.enabled = false\n"
     )
     command = [
