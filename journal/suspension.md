@@ -42,6 +42,9 @@ paid one holds, as `tests/epoch/test_suspension.py` shows. A bound that used how
 **Choosing the ramp again** was tried offline. With 13 of 40 suspended, 8 liars then get 49 and not everything, but with 3 more missing all ramps fill. Calm sets grow by 8%. It would take several
 tables, so it is left to the operator's next `calibrate`.
 
+That choice outlasts the return. In one simulated run with 3 of 10 suspended, a calibration after a restore took a cap of 1/8. With all ten back, the size bound was 30.1
+where it had been 13.5, at the same rank. Another `calibrate` gave the first sets again, so the manual asks for one. Hubs don't yet run it by themselves.
+
 ## The ration
 
 Coverage needs no ration, so it only bounds what liars can cost. They can go dark at will, and each change takes a table.
