@@ -80,3 +80,28 @@ The cluster took 330 core-hours. Half of that went on indexing and fitting.
 
 The client now keeps to near hubs, slow copies no longer go to every hub, and the longer gap is back. Do those undo the loss above, and how far is the limit then?
 Only real delays can show that. Nodes were not the limit, so nearly free scorers on 15 machines will do.
+
+**That run showed no gain in the wait at 500 a second.** Both commits ran on the same 22 machines, d42753c8 before and after dcbdeccc. The hosts took up to 23% of the machines' time, and not evenly, so it can't show a small gain either.
+Cells have p50 and p99 in ms.
+
+| | dcbdeccc | d42753c8 |
+|---|---|---|
+| 500 a second, calm | 172, 479; 191, 554 | 515, 1,645; 223, 633 |
+| With 6 dark and about 6 paused | 201, 1,743; 197, 1,138 | 201, 1,410; 261, 954; 601, 5,619; 195, 502 |
+| Nodes missing from those answers | 12; 12 | 22; 20; 11; 12 |
+| Their sets | 34.0; 34.0 | 35.4; 35.2; 33.9; 34.0 |
+| Answered a second, of 1,500 | 890 | 1,060 |
+| Of 5,000 | 560 | 940 |
+| The first calibration, in seconds | 135 | 143 |
+
+The run with a p99 of 5.6 s began 40 s after every process had restarted, and 28 of its questions got no answer. In d42753c8's first runs the nodes' machines lost 13% to 23% to their hosts, and some nodes spent most of their time waiting for a core.
+
+## What stands in the way
+
+The best runs with faults are about 4 times the limit at the median, and 10 times at the p99.
+
+1. **A hub's loop is 0.6 busy at 83 questions a second**, and full near 170. Answering is 18% of its samples, replies 12%, copies from other hubs 8% and writes 7%, and over a quarter have no Python frame. Helpers don't start, since their jobs are a tenth of it.
+   The next step is children with their own links to the nodes, and copies that the native writer takes and acknowledges.
+2. **The gap between sends is 25 to 30 ms**, because a send to 250 nodes costs the pump's one thread about 12 ms. A shorter gap needs several sending threads, or a relay in each region.
+3. **The hub waits for more stragglers than the set needs.** With 90% of the replies in by about 100 ms, the slowest answers wait until 500 or 600. Going on with 20 missing cost 4% in size here.
+4. **190 kB of replies for each question** cross the network and reach two disks. Past 1,000 a second that is 40 to 50 MB/s at every hub.
