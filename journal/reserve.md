@@ -25,6 +25,8 @@ questions. A quarter of them pass, and together those have changed on 4%. The bo
 beforehand, so one failure must spoil the sample for all. That would let one node with a swapped model spoil every patch night, so twelve
 cases come first. What those drop is independent of the sample.
 
+That was first kept only in the memory of hubs that saw it, [which was a bug](bugs/spoilt-sample-was-forgotten.md).
+
 A liar can still fail the sample on purpose, and the outage is then as it was. Paying for d failures by a union bound takes ln C(40, d) / 0.025
 more cases: 147 for one, and nearly a whole sweep for eight. It was not built.
 
@@ -56,3 +58,6 @@ a retry across the start or end gets 92.5%, and the other cohorts and the strata
 So `reserve_for_restarts` must be set. Without it no replica proposes a reserve, and a starting hub waits for the sweeps as it did before.
 Every replica still ends one, so that turning the setting off can't leave a reserve in place. A hub without the setting does count early in
 an epoch that another has saved, as P5 demands. Having it propose the end at once would make two replicas undo each other's epochs for the whole night.
+
+On real processes, with ten hospitals and 2,000 cases, the outage was 99.5 s without the setting and 31.1 s with it. That is one run of each, on two cores
+that other tests shared. With the cores to itself, the reserve had taken 17 s.

@@ -1,6 +1,7 @@
 """A restarted plug-in may count in an epoch with a reserve, once it has repeated the sample."""
 
 import asyncio
+import random
 from dataclasses import replace as changed
 
 import pytest
@@ -13,8 +14,10 @@ from concordance.hub.nodes import drift
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.links import PROVING, UNCHECKED
 from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.replays import Replayed
 from concordance.merge.rank import rank
 from concordance.wire.cohorts import Cohort
+from concordance.wire.messages import Catch
 from tests.epoch.builders import make_draft
 from tests.hub.benches import NAMES, make_bench, until
 from tests.hub.test_drift import CANDIDATES
@@ -108,7 +111,50 @@ async def test_p1_one_that_fails_the_sample_never_counts_and_spoils_it_for_the_o
     assert not night.check.sampling(RECORD)
     night.restart("c")
     await until(lambda: night.absence("c") is None)
-    assert PROVING in night.verdicts["c"]
+    assert PROVING not in night.verdicts["c"]
+
+
+@pytest.mark.parametrize("is_mended", [False, True], ids=["caught", "mended since"])
+@pytest.mark.parametrize("hears", ["from its disk", "before the link", "after the sample"])
+def test_p1_a_failed_sample_is_spoilt_at_a_hub_that_starts_later(tmp_path, hears, is_mended):
+    async def main():
+        for each in (folders := [tmp_path / "first", tmp_path / "later"]):
+            each.mkdir()
+        first, later = await Night(folders[0]).begin(), Night(folders[1])
+        first.restart("b", losing=first.sample[:1])
+        await until(lambda: first.absence("b") == DRIFTED)
+        if is_mended:
+            first.restart("b")
+            await until(lambda: first.absence("b") is None)
+        if hears == "from its disk":
+            later.check.caught = dict(first.check.caught)
+        await later.begin()
+        if hears == "after the sample":
+            later.restart("a", stalls_after=400)
+            await until(lambda: later.absence("a") == PROVING)
+            later.check.learn(first.check.caught)
+            assert later.absence("a") == UNCHECKED
+            assert not later.check.sampling(RECORD)
+        else:
+            later.check.learn(first.check.caught)
+            later.restart("a")
+            await until(lambda: later.absence("a") is None)
+            assert PROVING not in later.verdicts["a"]
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("named", "has_own_row", "is_spoilt"),
+    [(0, True, True), (1, True, False), (64, True, True), (0, False, False)],
+    ids=["no case", "another case", "too many to name", "scored again since"],
+)
+def test_p1_a_catch_spoils_the_sample_if_it_may_have_been_there(named, has_own_row, is_spoilt):
+    replayed, cases = Replayed(RECORD, CALIBRATION), tuple(bytes([at]) for at in range(named))
+    row = replayed.row(1) if has_own_row else bytes(16)
+    replayed.spoil_sample_if_failed(1, [Catch(16, row, 1, cases, {replayed.row(1): 2})])
+    replayed.begin_sweep(0, b"process", random.Random(0), slice(0))
+    assert (replayed.standings[0].sweep.unshown is None) == is_spoilt
 
 
 @in_a_night

@@ -11,8 +11,9 @@ sample has one of them, but for once in 1,000. On all other questions the set is
 calibrated scorers would give. So the misses add up to at most the miss rate.
 
 It would not do to drop those that fail the sample and count the rest, since many small changes
-could each slip through. So one failure there spoils the sample for all that have restarted by then.
-A few cases before it, the *screen*, take out grossly changed processes at no such cost.
+could each slip through. So one failure there spoils the sample for all, until that member is scored
+again. Hubs know of it from the catches, which they store and share. A few cases before the sample,
+the *screen*, take out grossly changed processes at no such cost.
 
 The bound is for the main cohort's questions as a whole, so it proves no other cohort or stratum.
 """

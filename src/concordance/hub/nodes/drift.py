@@ -309,10 +309,12 @@ class DriftCheck:
             if old.row == subject.key:
                 both = replace(old, settled={old.row: 0}), replace(old, row=subject.row(seat))
                 self.learn({subject.record.members[seat].name: both})
+        subject.spoil_sample_if_failed(seat, self.caught[subject.record.members[seat].name])
+        self._withdraw_samples(subject)
         catches, heeded = self._against(subject, seat), subject.standings[seat].heeded
         if all(heeded.get(each.row) == each.time_ms for each in catches):
             return
-        self._owe(subject, seat, catches, [])
+        subject.owe(seat, catches, [])
         if link := self._links.by_name.get(subject.record.members[seat].name):
             self._record(link, subject.key, self._while_owing(subject, seat))
             if subject.due_s.get(link) != math.inf:
@@ -336,13 +338,11 @@ class DriftCheck:
             else:
                 catch = replace(last, cases=names)
         self.learn({member.name: (catch,)})
-        self._owe(subject, seat, self._against(subject, seat), failed)
+        subject.owe(seat, self._against(subject, seat), failed)
+        self._withdraw_samples(subject)
 
-    def _owe(
-        self, subject: _Subject, seat: int, catches: list[Catch], failed: list[ScoredQuestion]
-    ) -> None:
-        """The catch may spoil the sample, on whose strength other members count."""
-        subject.owe(seat, catches, failed)
+    def _withdraw_samples(self, subject: _Subject) -> None:
+        """Stops counting early each member whose sample a catch has spoilt."""
         for name, link in self._links.by_name.items():
             is_proving = link.verdicts.get(subject.key) == PROVING
             if is_proving and not subject.has_shown_sample(subject.seats[name]):

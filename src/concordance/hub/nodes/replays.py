@@ -12,7 +12,7 @@ from operator import itemgetter
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.epoch.reserve import SCREEN, sample_size
 from concordance.epoch.shapes import shape_of
-from concordance.hub.nodes.catches import name_of_case, name_of_row
+from concordance.hub.nodes.catches import bears_on, may_have_failed, name_of_case, name_of_row
 from concordance.hub.nodes.noise import NoiseWatch, hardest
 from concordance.hub.nodes.repeats import Lean, differs, with_answer_at
 from concordance.merge.levels import FULL_REACH
@@ -100,6 +100,7 @@ class Replayed:
         self.standings = [Standing() for _ in record.members]
         self._all = calibration.cutoff + calibration.extra
         self._rows: dict[int, bytes] = {}
+        self._is_spoilt = False  # a member has failed the sample, so it shows nothing of any
         noises = dict(calibration.noises)
         self._hard = hardest(sample, record.ramp, record.steps, record.budget) if noises else set()
         for member, standing in zip(record.members, self.standings, strict=True):
@@ -141,7 +142,7 @@ class Replayed:
             dice.sample(cases, len(cases)), key=lambda each: turns.get(id(each), len(parts))
         )
         sweep = self.standings[seat].sweep = Sweep(process, cases)
-        sweep.unshown = turns.keys() & set(map(id, cases)) if turns else None
+        sweep.unshown = turns.keys() & set(map(id, cases)) if turns and not self._is_spoilt else None
 
     def has_shown_sample(self, seat: int) -> bool:
         """Whether its process may count in an epoch with a reserve."""
@@ -153,8 +154,6 @@ class Replayed:
         """Starts the member on all that it must repeat for these catches."""
         standing, names = self.standings[seat], {name for each in catches for name in each.cases}
         names.update(name_of_case(each.asked) for each in just_failed)
-        if standing.sweep.unshown and not standing.is_caught:
-            self._spoil_sample_unless_screened(names)
         named = [(name, each) for name, each in self._named if is_recorded(each, seat)]
         earlier = [each for name, each in named if name in names and each not in just_failed]
         standing.is_caught, standing.failed = True, just_failed + earlier
@@ -166,8 +165,13 @@ class Replayed:
         standing.owed = max(own, default=0)
         standing.heeded.update((each.row, each.time_ms) for each in catches)
 
-    def _spoil_sample_unless_screened(self, failed: set[bytes]) -> None:
-        if not failed or any(name_of_case(each.asked) in failed for each in self._first[1]):
+    def spoil_sample_if_failed(self, seat: int, catches: Iterable[Catch]) -> None:
+        """It goes by the catches alone, even settled ones, so a hub that comes later agrees."""
+        row = self.row(seat)
+        own = [each for each in catches if each.row == row or bears_on(each, row)]
+        sample = (name_of_case(each.asked) for each in self._first[1]) if own else ()
+        if any(may_have_failed(each, name) for name in sample for each in own):
+            self._is_spoilt = True
             for standing in self.standings:
                 standing.sweep.unshown = None
 
