@@ -58,7 +58,13 @@ With two large tables of cutoffs among four services, a hub reached 1,680 MB whi
 A flood of one service still raises another's p99 far more than the target of a half. The hub then runs at its full throughput, with long
 gaps between batches, and lets a question queue for 30% of its deadline. A throttle that watched other services' waits would be a
 new control loop, and could keep a busy service slow for good. It was not built. The default rate of a token did not help on four cores,
-and a lower one was not tried. The questions that were lost ended as `unreachable`, not as refusals, and the cause has not been found.
+and a lower one was not tried.
+
+The questions that were lost ended as `unreachable`. The benchmark's flood and its steady caller share an address, and the door can't know a new
+connection's token or service. So when longer waits make the steady caller open more connections, those wait in the flood's line, and are shed with it.
+That is the known issue of `test_crowded_door.py`, and it would explain why a token's rate did not help. The client [took that refusal for a broken
+connection](bugs/door-refusal-looked-stray.md), which is mended. This comes from reading, and from a trial of the door alone. The flood was not run again,
+so run it next from a second address. The client's restraint is not the cause: it is kept for each service, and raises only `Overloaded`.
 
 ## Wording tags
 

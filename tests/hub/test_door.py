@@ -9,8 +9,11 @@ from unittest import mock
 
 import pytest
 
+from concordance.client.errors import Overloaded
+from concordance.client.transport import Request, Transport, body_of
 from concordance.hub.http.door import Door
 from concordance.hub.http.queue import FairQueue
+from concordance.hub.http.server import _plain_refusal
 from concordance.hub.listening import Acceptor
 from tests.epoch.clock import SimulatedLoop
 
@@ -134,3 +137,22 @@ def test_a_caller_that_is_turned_away_gets_the_refusal_even_with_a_request_left_
         caller.settimeout(30)
         asyncio.run(turn_away())
         assert caller.recv(100) == b"refused"
+
+
+def test_the_client_takes_being_turned_away_for_overload():
+    async def ask():
+        url, transport = f"http://127.0.0.1:{acceptor.socket.getsockname()[1]}", Transport(None)
+        asking = asyncio.create_task(transport.exchange(url, Request("GET", "/v1/status")))
+        await acceptor.wait()
+        [(accepted, _)] = acceptor.accept(1)
+        accepted.setblocking(False)
+        await asyncio.get_running_loop().sock_recv(accepted, 1)  # so the request has come
+        Door(acceptor, FairQueue(), 1, _plain_refusal)._turn_away(accepted)
+        try:
+            body_of(url, *await asking)
+        finally:
+            await transport.close()
+
+    acceptor = Acceptor("127.0.0.1:0")
+    with acceptor.socket, pytest.raises(Overloaded):
+        asyncio.run(ask())

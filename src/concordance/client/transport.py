@@ -85,7 +85,7 @@ class Transport:
                 **proxy,
             ) as response:
                 echo = response.headers.get(CALL_HEADER)
-                # A load balancer's own errors have no echo.
+                # A load balancer's own errors have no echo, nor has a refusal at a hub's door.
                 if echo != call and (echo or response.status < 300):
                     cast(_Response, response).disown()
                     raise ConnectionBroke(f"{url}: the connection broke ({_STRAY})")

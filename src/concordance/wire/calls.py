@@ -23,6 +23,6 @@ def new_question_id() -> str:
 
 
 def echo_of(headers: Mapping[str, str]) -> str:
-    """Every reply has one, so that none to a caller who sent no id can pass for another's."""
+    """For a request that was read, so no reply to a caller who sent no id passes for another's."""
     sent = headers.get(CALL_HEADER, "")
     return sent if _ID.fullmatch(sent) else "none"

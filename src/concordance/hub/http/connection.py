@@ -411,7 +411,8 @@ class Connection(asyncio.BufferedProtocol):
         if self._body:
             self._fail_body(refusal)
         else:
-            self._write(last_reply(as_problem(refusal)))
+            problem = as_problem(refusal)
+            self._write(_encode_head(problem, keep_alive=False, asked={}) + problem.body)
             self._end()
 
     def _write(self, plain: bytes | memoryview) -> None:
@@ -477,9 +478,9 @@ class Connection(asyncio.BufferedProtocol):
             self._head_parser = None
 
 
-def last_reply(problem: Response) -> bytes:
-    """The refusal, as a reply that ends its connection."""
-    return _encode_head(problem, keep_alive=False, asked={}) + problem.body
+def only_reply(problem: Response) -> bytes:
+    """The refusal of all that a connection sends, unread. An echo would make it another call's."""
+    return _encode_head(problem, keep_alive=False, asked=None) + problem.body
 
 
 def _left() -> HubRefusal:
@@ -487,11 +488,11 @@ def _left() -> HubRefusal:
 
 
 def _encode_head(
-    response: Response, keep_alive: bool, asked: Mapping[str, str], busy: int | None = None
+    response: Response, keep_alive: bool, asked: Mapping[str, str] | None, busy: int | None = None
 ) -> bytes:
     headers = tuple(response.headers.items()) if response.headers else ()
     start = _start_of_head(response.status, response.media_type, headers, int(time.time()))
-    end = f"{CALL_HEADER}: {echo_of(asked)}\r\n".encode()
+    end = b"" if asked is None else f"{CALL_HEADER}: {echo_of(asked)}\r\n".encode()
     end += b"" if busy is None else f"{BUSY_HEADER}: {busy}\r\n".encode()
     end += b"" if keep_alive else b"connection: close\r\n"
     return b"%scontent-length: %d\r\n%s\r\n" % (start, len(response.body), end)

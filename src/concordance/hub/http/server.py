@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import lru_cache
 
 from concordance.hub.http.bodies import as_problem
-from concordance.hub.http.connection import Application, Connection, Reception, Shared, last_reply
+from concordance.hub.http.connection import Application, Connection, Reception, Shared, only_reply
 from concordance.hub.http.door import Door
 from concordance.hub.http.queue import FairQueue
 from concordance.hub.http.sharing import ConnectionBudget
@@ -108,7 +108,7 @@ def _plain_refusal() -> bytes:
 
 @lru_cache(1)
 def _refusal_dated(now_s: int) -> bytes:
-    return last_reply(as_problem(overloaded()))
+    return only_reply(as_problem(overloaded()))
 
 
 def is_loopback(address: str) -> bool:

@@ -142,7 +142,9 @@ class Replayed:
             dice.sample(cases, len(cases)), key=lambda each: turns.get(id(each), len(parts))
         )
         sweep = self.standings[seat].sweep = Sweep(process, cases)
-        sweep.unshown = turns.keys() & set(map(id, cases)) if turns and not self._is_spoilt else None
+        sweep.unshown = (
+            turns.keys() & set(map(id, cases)) if turns and not self._is_spoilt else None
+        )
 
     def has_shown_sample(self, seat: int) -> bool:
         """Whether its process may count in an epoch with a reserve."""
