@@ -201,7 +201,7 @@ and the old forms of the tests of chosen victims and of a wrong clock.
 | The checker's P6, with a reserve | **Too wide; mended** | Any change of reserve excused every missing bridge, even a calibration's. Now the answer must still serve the same rule but for its reserve and rank. Nothing tested either excuse, and both sides of each now are. |
 | The checker's P6 and P2, with suspension | As narrow as the promise; one check added | It took any number of suspended members on trust. 3A + 1 must now be left. |
 | The checker's P3 by service, and `last_change` | As strict | One number still has one record, and that field bears on no set. |
-| `known_issues/test_slow_restarts.py` | **Left too soon; restored** | `hub/test_restarts.py` times a weaker verdict, which counts only with a reserve. `known_issues/test_reserve.py` has what is left: a changed node counts, a liar keeps the outage, and a later hub misses a failed sample. |
+| `known_issues/test_slow_restarts.py` | **Left too soon; restored** | `hub/test_restarts.py` times a weaker verdict, which counts only with a reserve. `known_issues/test_reserve.py` has what is left: a changed node counts, and a liar keeps the outage. |
 | `hub/test_audit_journal.py`, `test_audit_summaries.py` | **Weaker; mended** | Their power cuts now run a Python stand-in. Nothing showed that the native thread syncs after it writes and before it reports. A test under a preloaded library now does, and fails if it syncs first. |
 | `hub/test_http_api.py`, a long list | **Dropped; restored** | It is now `not_proven`, and only the outside check sent one over HTTP. |
 | `hub/test_http_api.py`, `use_after_free` | Narrow; mended | It is off for one operation, whose erased confirmation is rightly a 200. The first form misspelt the path, and excused nothing. |
@@ -223,3 +223,5 @@ and the old forms of the tests of chosen victims and of a wrong clock.
 **The reserve's proof** holds for one try at a hub that saw every failure. A sample that misses 2.5% once in 1,000, and a rank for the other 2.5%, add up to 5%.
 It needs one failure to spoil the sample for all, but only a hub that was following that node's sweep did so. Any other dropped the node and counted the
 rest, which is [the argument that was found wrong](reserve.md#the-bound). A default that lets a changed node count, and gives retries 92.5%, should be off, and it now is.
+Stored catches have since been made to spoil the sample at every hub. That test of `hub/test_restarts.py` is stricter, since a node that restarts after the failure
+no longer counts early either. A new test in `simulation/test_outage_meetings.py` expected a reserve by default, and now sets it.

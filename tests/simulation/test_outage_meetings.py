@@ -156,6 +156,9 @@ def test_a_guide_outlasts_a_calibration_and_a_revert_across_a_suspension(network
 def test_every_service_has_its_reserve_while_members_are_suspended(make_consortium, tmp_path):
     write_workload(tmp_path, hospitals=6, documents=300, seed=0, plain=True)
     consortium = make_consortium(tmp_path, budget=1, scorer=FACTORY, bridge_s=5)
+    for name in consortium.hubs:
+        consortium.cluster.configure(name, reserve_for_restarts=True)
+        consortium.cluster.restart(name)
     cluster, before = consortium.cluster, both_sets(with_two_services(consortium, 1_000))
     with consortium.during(Fault("kill", tuple(consortium.nodes[:2]))):
         first_answer(consortium, 30)
