@@ -47,9 +47,13 @@ int ftruncate(int file, off_t length) { return ftruncate64(file, length); }
 """
 
 # A sync is slow, and then leaves in the folder $SYNCED what its file held when it began.
+# They take turns, or one thread's older copy could replace another's.
 KEEPING_SYNCED_BYTES = """
+#include <pthread.h>
 #include <string.h>
+static pthread_mutex_t turn = PTHREAD_MUTEX_INITIALIZER;
 int fdatasync(int file) {
+    pthread_mutex_lock(&turn);
     char link[64], path[4096] = "", copy[4096], part[4096], bytes[65536];
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     readlink(link, path, sizeof path - 1);
@@ -58,7 +62,9 @@ int fdatasync(int file) {
     int from = open(path, O_RDONLY), to = open(part, O_WRONLY | O_CREAT, 0600);
     for (ssize_t size; (size = read(from, bytes, sizeof bytes)) > 0;) write(to, bytes, size);
     close(from), close(to), usleep(5000);
-    return rename(part, copy);
+    int failed = rename(part, copy);
+    pthread_mutex_unlock(&turn);
+    return failed;
 }
 """
 
