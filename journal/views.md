@@ -74,7 +74,7 @@ A rolling restart with one replica away left at most 0.5 s between answers, and 
   Only one was ever offered, but `explain` could have read the other. A failed order could do the same before, and a number with a file is now passed over.
 
 Two tests of restores passed only by the order of their messages. One showed that, after a loss of disks under 0.6.0, a replica can take another's fresh
-pages for proof that the nodes keep orders, and so go on without an order that is lost. That is not fixed.
+pages for proof that the nodes keep orders, and so go on without an order that is lost. [Its entry](bugs/fresh-pages-hid-a-lost-order.md) has the fix.
 
 ## Changing the replicas
 

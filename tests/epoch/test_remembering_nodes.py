@@ -9,7 +9,7 @@ import pytest
 from concordance.hub.ledger.exchange import OrderExchange
 from concordance.hub.ledger.incarnation import Incarnations
 from concordance.hub.refusal import HubRefusal
-from tests.epoch.actors import change_disk
+from tests.epoch.actors import Channel, change_disk
 from tests.epoch.test_orders import calibrated, lose_every_disk, refusal, require_recovery
 from tests.epoch.world import simulate, story
 
@@ -170,6 +170,87 @@ async def test_hubs_wait_if_nodes_saw_lost_orders_before_they_kept_any(world):
     assert all("no replica holds" in hub.currency.problem for hub in world.hubs)
 
 
+async def lose_an_order_that_no_node_kept(world):
+    """As before a loss of disks under 0.6.0. Returns a backup that lacks it."""
+    a, *_ = await calibrated(world)
+    a.back_up(backup := a.folder.with_name("backup.zip"))
+    await a.revoke("leaked")
+    for hub in world.hubs:
+        await hub.kill()
+    await asyncio.sleep(1)
+    for node in world.nodes:
+        node.memory.full_pages.clear()
+    return backup
+
+
+async def require_waiting(world):
+    await asyncio.sleep(5)
+    assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
+    assert all("no replica holds" in hub.currency.problem for hub in world.hubs)
+
+
+@pytest.mark.parametrize(
+    "then", ["a late replica", "new links", "restarts", "a wiped node", "a late restore"]
+)
+def test_no_page_from_after_the_loss_shows_that_nodes_kept_the_lost_orders(tmp_path, then):
+    """In each, a replica hears a node that has long had pages from the restored replicas."""
+
+    async def main(world):
+        backup, (a, _, c) = await lose_an_order_that_no_node_kept(world), world.hubs
+        if then == "a late replica":
+            world.cut(c, world.nodes)
+        elif then == "a wiped node":
+            world.nodes[0].restart()
+            for node in world.nodes[1:]:
+                world.cut(node)
+        elif then == "a late restore":
+            for node in world.nodes:
+                world.cut(node)
+            for hub in world.hubs:
+                await hub.restart(wipe=True)
+            await asyncio.sleep(5)
+            world.heal()
+            await asyncio.sleep(5)
+        await lose_every_disk(world, backup)
+        if then == "restarts":
+            for hub in world.hubs:
+                await hub.restart()
+        else:
+            world.heal()
+        await require_waiting(world)
+        world.orders.clear()  # the authority gives them up
+        assert a.incarnations.go_on_without_nodes()
+        await asyncio.sleep(5)
+        assert all([await hub.ask_as("admin") for hub in world.hubs])
+        a.back_up(backup := tmp_path / "later.zip")
+        assert await a.revoke("leaked")
+        await lose_every_disk(world, backup)
+        await require_recovery(world)
+
+    simulate(main, tmp_path)
+
+
+def test_nor_does_a_page_from_while_a_replica_of_0_6_could_give_orders(tmp_path, monkeypatch):
+    async def main(world):
+        a, *_ = await calibrated(world)
+        await a.quarantine("node-1")
+        await a.lift("node-1")
+        await asyncio.sleep(1)
+        a.back_up(backup := tmp_path / "backup.zip")
+        before = {node: dict(node.memory.full_pages) for node in world.nodes}
+        await a.revoke("leaked")
+        for hub in world.hubs:
+            await hub.kill()
+        await asyncio.sleep(1)
+        for node, pages in before.items():
+            node.memory.full_pages = pages
+        await lose_every_disk(world, backup)
+        await require_waiting(world)
+
+    monkeypatch.setattr(Channel, "runs_0_6", True)
+    simulate(main, tmp_path)
+
+
 async def endure_losses(world):
     """Orders, cuts and restarts, while every replica's disk goes again and again.
 
@@ -210,6 +291,12 @@ async def endure_losses(world):
                     await hub.give({f"bar/north/{dice.randrange(2)}": None})
             world.heal()
     assert all([await hub.ask_as("admin") for hub in world.hubs]) and world.orders
+    a.back_up(backup := a.folder.with_name("last.zip"))  # the worst case, whatever the dice gave
+    assert await a.revoke("leaked")
+    for node in world.nodes:
+        world.cut(node)
+    await lose_every_disk(world, backup)
+    assert await refusal(a.admit()) in ("epoch_not_ready", "not_saved")
 
 
 @pytest.mark.long

@@ -62,12 +62,13 @@ def test_k3_a_refused_restriction_that_comes_back_undoes_no_later_grant(
 @KINDS
 def test_nor_does_one_that_a_late_node_brings_back(tmp_path, key, before, grant, restriction):
     async def main(world):
-        a, _, c = await calibrated(world)
+        a, b, c = await calibrated(world)
         late, *others = world.nodes
         assert await a.give({key: grant})
         kept = set(late.memory.names)
         world.cut(c, world.hubs)
         assert await refusal(c.give({key: restriction}, at_once=True)) == "not_saved"
+        world.cut(late, [a, b])  # or they might read those pages at once
         late.restart(wipe=False)  # a new link gets the hub's pages, saved or not
         await asyncio.sleep(1)
         assert set(late.memory.names) != kept

@@ -93,7 +93,7 @@ class Hub:
 class End:
     """The exchange takes a message only from the channel that it sends on."""
 
-    version = "test"
+    version, runs_0_6 = "test", False
 
     def __init__(self, sender, receiver):
         self.sender, self.receiver, self.peers = sender, receiver, receiver.peers

@@ -92,6 +92,14 @@ def test_a_page_that_is_replaced_while_a_hub_asks_for_it_is_read_in_its_new_form
     assert reader.orders.entries == members(1, version=2)
 
 
+def test_the_proof_outlasts_a_restart_of_its_signer():
+    (first := Hub(members(1))).pages.add_proof()
+    first.link(node := Memory("test"))
+    Hub(members(2)).link(node)
+    (restored := Hub(name="hub-1")).link(node)
+    assert restored.pages.has_proof
+
+
 def test_only_a_replica_with_the_secret_can_make_a_page():
     mole, hub = {"token/mole": Order(9, "admin")}, Hub()
     thief = Ed25519PrivateKey.generate()

@@ -93,6 +93,7 @@ class Currency:
         self._epochs = epochs
         epochs.saving_orders = self._saving_orders
         pins.is_replica_away = peers.away
+        pins.do_all_give_pages = lambda: peers.on_0_6.isdisjoint(peers.names)
         # Until the members are the replicas' witnesses. hub/consensus/viewing.py does that.
         self.wait_for_view: Callable[[float], Awaitable[None]] = lambda wait_s: asyncio.sleep(0)
         self.changes = Changes()
@@ -256,7 +257,7 @@ class Currency:
         )
         if self._pins.shown >= shown > self._orders.mark and self.exchange.is_recovered:
             log.warning("nodes have seen orders that no replica held; taking them back")
-            await self.incarnations.begin(lambda: shown <= self._orders.mark, is_cold=False)
+            await self.incarnations.begin(lambda: shown <= self._orders.mark)
 
     async def confirm(self) -> bool:
         """Whether either way shows that this hub holds every order acknowledged so far."""

@@ -79,7 +79,7 @@ class Incarnations:
         self._orders.changes.notify()
         return self._is_waived
 
-    async def begin(self, is_needless: Callable[[], bool], *, is_cold: bool = True) -> None:
+    async def begin(self, is_needless: Callable[[], bool]) -> None:
         """Returns once a new incarnation has begun, or is needless. Before any epoch it is."""
         replication, orders, pins = self._replication, self._orders, self._pins
         await replication.changes.until(lambda: replication.knows_members() or is_needless())
@@ -92,7 +92,7 @@ class Incarnations:
             return [n for n in names if not any(pin.is_stored for pin in pins.echoes(probe, [n]))]
 
         try:
-            if await self._wait_for(pins.witnesses.unheard, is_needless, is_cold):
+            if await self._wait_for(pins.witnesses.unheard, is_needless, needs_pages=True):
                 number = self._next_number()
                 orders.merge({_CLAIMED: Order(number, None)})
                 probe = pins.start_probe()
@@ -127,8 +127,7 @@ class Incarnations:
             memberships, gone = await self._memberships(), self._orders.written_off
             lacking = [(awaited(sorted({*each.names} - gone)), each.budget) for each in memberships]
             problems = (self._waiting(*each) for each in lacking if len(each[0]) > each[1])
-            is_unexplained = needs_pages and self._pins.shown > self._orders.summary
-            is_lost = is_unexplained and not self._pins.witnesses.keep_orders
+            is_lost = needs_pages and self._pins.are_orders_lost
             self.problem = next(problems, _NOT_KEPT if is_lost else None)
             if self._is_waived or not self.problem:
                 return True

@@ -6,6 +6,9 @@ orders always give the same pages, so a replica knows its own after a restart.
 
 Keys are spread over *buckets*, of a page or more each, so that a change costs a node only a few
 kilobytes. Pages merge into a map as any replica's orders do, in any order and however old they are.
+
+So a page of orders shows nothing about those that it lacks: a restored replica may have just made
+it. Only a page with no orders, the *proof*, says that its signer once had all that nodes had seen.
 """
 
 import hmac
@@ -59,6 +62,7 @@ class OrderPages:
         key: Ed25519PrivateKey | None,
     ) -> None:
         self.known: set[bytes] = set()  # the names of the pages whose orders the map includes
+        self.has_proof = False  # this replica's, or another's that a node has shown
         self._orders = orders
         self._cipher = AESSIV(hmac.digest(secret, b"pages of orders", "sha512"))
         self._context = _FORMAT + consortium.id.encode()
@@ -69,6 +73,7 @@ class OrderPages:
         self._buckets: list[set[str]] = []
         self._pages: list[dict[bytes, bytes]] = []  # by bucket
         self._own: dict[bytes, bytes] = {}
+        self._proof: dict[bytes, bytes] = {}
         self._ever_own: set[bytes] = set()
         self._parts = defaultdict[bytes, dict[int, bytes]](dict)
 
@@ -78,6 +83,12 @@ class OrderPages:
         if self._key and (self._read < len(self._orders.log) or not self._buckets):
             self._follow()
         return self._own
+
+    def add_proof(self) -> None:
+        """The map has all the orders that nodes have seen, so they keep every one from now on."""
+        if self._key and not self._proof:
+            self._proof = {name_of_page(page := self._seal([])): page}
+            self._own, self.has_proof = self._own | self._proof, True
 
     def follow(self, consortium: Consortium, former: tuple[SigningKey, ...]) -> None:
         """Takes the replicas' keys. A former replica's pages are dropped by any other."""
@@ -100,8 +111,10 @@ class OrderPages:
             return False
         if not key.is_ended:
             self._orders.merge(dict(map(_decode_entry, self._joined(pieces))))
+            self.has_proof |= not pieces
         self.known.add(name := name_of_page(page))
-        if signer == self._name or not self._consortium.has_replica(signer):
+        is_lasting = not pieces and key in self._consortium.keys
+        if not is_lasting and (signer == self._name or not self._consortium.has_replica(signer)):
             self._ever_own.add(name)
         return True
 
@@ -131,7 +144,8 @@ class OrderPages:
             self._ever_own.update(made)
             self.known.update(made)
         if stale:
-            self._own = {name: page for each in self._pages for name, page in each.items()}
+            parts = *self._pages, self._proof
+            self._own = {name: page for each in parts for name, page in each.items()}
 
     def _pieces(self, keys: set[str]) -> Iterator[_Piece]:
         for key in sorted(keys):
@@ -148,7 +162,6 @@ class OrderPages:
 
 
 def _in_pages(pieces: Iterable[_Piece]) -> Iterator[list[_Piece]]:
-    """There is one even with no pieces, which shows that the hubs had nothing to keep."""
     page, size_bytes = list[_Piece](), 0
     for piece in pieces:
         needed_bytes = len(msgspec.msgpack.encode(piece))
@@ -157,4 +170,5 @@ def _in_pages(pieces: Iterable[_Piece]) -> Iterator[list[_Piece]]:
             page, size_bytes = [], 0
         page.append(piece)
         size_bytes += needed_bytes
-    yield page
+    if page:
+        yield page

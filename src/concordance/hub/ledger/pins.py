@@ -42,9 +42,10 @@ class OrderPins:
         self.notes_shown: dict[str, int] = {}  # the highest that nodes have shown
         self.notes_heard: set[str] = set()  # the nodes that have shown theirs since the start
         self.is_replica_away: Callable[[], object] = lambda: False
+        self.do_all_give_pages: Callable[[], bool] = lambda: True  # no replica of 0.6.0 does
         self.removed_cases = RemovedCases(orders, secret)
         self.witnesses = Witnesses(self.removed_cases, pages)
-        self._orders = orders
+        self._orders, self._pages = orders, pages
         self._key = hmac.digest(secret, b"orders mark", "sha256")
         self._note_key = hmac.digest(secret, b"note of a view", "sha256")
         self._pins: dict[str, OrdersPin] = {}
@@ -64,6 +65,11 @@ class OrderPins:
         return bool(self.shown)
 
     @property
+    def are_orders_lost(self) -> bool:
+        """Whether nodes have seen later orders than this hub's, and may never have kept them."""
+        return self.shown > self._orders.summary and not (self._pages and self._pages.has_proof)
+
+    @property
     def announcement(self) -> tuple[bool, bytes, int]:
         """What to tell nodes: whether this replica may vouch, its sealed mark, and the probe."""
         self._check()
@@ -71,6 +77,9 @@ class OrderPins:
 
     def announcement_to(self, name: str) -> tuple[bool, bytes, int, News]:
         """For one that is about to be sent. It only greets a node that will still lack pages."""
+        has_all_seen = self.may_vouch and self._orders.mark and not self.is_behind
+        if self._pages and has_all_seen and self.do_all_give_pages():
+            self._pages.add_proof()
         news = self.witnesses.to_tell(name)
         return *(self.announcement if news.is_whole else (False, b"", _GREETING)), news
 

@@ -53,7 +53,6 @@ class Witnesses:
     """What each node has shown, and has been given."""
 
     def __init__(self, removed: RemovedCases, orders: OrderPages | None = None) -> None:
-        self.keep_orders = False  # some node that was heard had a page of orders
         self._removed = removed
         self._orders = orders
         self._linked: dict[str, _Witness] = {}
@@ -133,7 +132,6 @@ class Witnesses:
             return
         node.is_heard = True
         self._heard.add(name)
-        self.keep_orders |= bool(self._orders and self._orders.known.intersection(node.kept))
 
     def _pages(self) -> dict[bytes, bytes]:
         return self._removed.full_pages | (self._orders.own if self._orders else {})

@@ -1,0 +1,24 @@
+# Fresh pages hid a lost order
+
+**Found by** an extra message between replicas, which made a test of restores fail. It had passed by the order of its messages.
+
+**How it showed.** Every replica's disk was lost under 0.6.0, whose hubs give the nodes no pages of orders. After a restore the hubs
+should wait for `hub resume`, since the nodes show a higher mark. They served instead, and a revoked token worked again.
+
+**Cause.** Any page of orders at any node counted as proof that the nodes had kept them all. But a restored replica gives its pages at once.
+There were six ways in: a replica that heard the nodes late, a new link, a second start, a wiped node that showed no mark, replicas that
+started empty before the restore, and pages from an upgraded replica while another of 0.6.0 could still give orders.
+
+**Fix.** Pages of orders prove nothing. The proof is a page of its own, with no orders. A replica adds it only once it has recovered, has
+reached every mark that nodes have shown, and knows of no replica on 0.6.0. Nodes keep it while its key is a replica's.
+The check now also applies to a replica that already votes.
+
+Two other fixes were dropped on paper. Holding back all pages until then would let a node echo a probe without the orders behind it. Naming the
+mark in a page would let one liar stop a recovery, by showing a mark that only it was given.
+
+**Test.** `test_no_page_from_after_the_loss_shows_that_nodes_kept_the_lost_orders` and the next, in `tests/epoch/test_remembering_nodes.py`.
+All six cases failed before the fix. The new page exposed two more tests that passed by the order of messages. Before the fix,
+`test_nor_does_one_that_a_late_node_brings_back` failed with 4 of 10 seeds, since the other replicas could read the late node too early. They are now cut off from it.
+The random losses noticed a replica that hears no node with only 4 of 6 seeds, so each run now ends with a loss while no node is in reach.
+
+**Cost.** One page of about 100 bytes for each replica, at each node. If every disk and some order are lost in the middle of an upgrade, the hubs wait for `hub resume`.
