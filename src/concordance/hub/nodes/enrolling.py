@@ -27,6 +27,7 @@ from concordance.wire.tls import Identity, key_number
 log = logging.getLogger(__name__)
 
 _APPLICATIONS, _APPLICATIONS_PER_S = 10, 0.1
+_DIALLED_AGAIN = "has dialled again"
 
 
 class Enrolling:
@@ -52,6 +53,7 @@ class Enrolling:
         self._links = links
         self._newest: dict[str, Identity] = {}  # that each node has shown
         self._channels: dict[int | None, Channel] = {}  # by ticket
+        self._awaiting: set[Channel] = set()  # a verdict
         self._allowances = defaultdict[int | None, Bucket](
             lambda: Bucket(_APPLICATIONS_PER_S, _APPLICATIONS)
         )
@@ -69,9 +71,9 @@ class Enrolling:
             self._orders.merge({key_of("outlived", f"{node.name}/{node.valid_from_s}"): ending})
 
     def opened(self, channel: Channel) -> None:
-        """Drops any earlier link of the same ticket."""
-        if earlier := self._channels.get(channel.peer.key):
-            earlier.close("has dialled again")
+        """Drops any earlier link of the same ticket, once that has had its verdict."""
+        if (earlier := self._channels.get(channel.peer.key)) and earlier not in self._awaiting:
+            earlier.close(_DIALLED_AGAIN)
         self._channels[channel.peer.key] = channel
 
     def received(self, channel: Channel, batch: list[Any]) -> None:
@@ -83,6 +85,7 @@ class Enrolling:
             if not isinstance(message, Application):
                 continue
             if self._allowances[channel.peer.key].take(time.monotonic()):
+                self._awaiting.add(channel)
                 self._applications.put_nowait((channel, message))
             else:
                 channel.send(Verdict("it was tried too often; wait a minute"))
@@ -107,6 +110,10 @@ class Enrolling:
                 log.warning("%s gets no certificate: %s", ticket.name, refusal)
                 verdict = Verdict(str(refusal))
         channel.send(verdict)
+        self._awaiting.discard(channel)
+        if self._channels.get(ticket.key) is not channel:
+            channel.flush()
+            channel.close(_DIALLED_AGAIN)
 
     async def _decide(self, ticket: Identity, key: ec.EllipticCurvePublicKey) -> Verdict:
         digest = certificates.key_digest(key)
