@@ -218,6 +218,8 @@ and the old forms of the tests of chosen victims and of a wrong clock.
 | `hub/test_list_lengths.py`, `outside/record.py` | As strict, of a **wider limit** | Both sides of a tenth are tried, and the extra candidates must be unweighed. |
 | `hub/test_cohorts.py`, `cds/`, the page's warning, handicaps | Gone with their mechanisms | Services took the place of tags. Another form is still refused. |
 | `search/test_fitting.py`, and the digests of scores and sets | Outdated | The scorer and an unreleased sample changed. Earlier editions' digests did not. |
+| `epoch/test_returning_holds.py`, a late node | As strict, with **one more cut** | The old form now fails in its set-up: the restriction reaches a replica before any later grant, and rightly acts. The cut keeps it late. No assertion changed. |
+| `epoch/test_remembering_nodes.py`, and the shim's lock | Stricter, and as strict | The worst case is now forced. With the lock, a thread that syncs first still fails. |
 | `simulation/` | Stricter, with other runs | A new shift changes what each seed draws. No seed in `test_seeds.py` has views, which begin at 1000. |
 
 **The reserve's proof** holds for one try at a hub that saw every failure. A sample that misses 2.5% once in 1,000, and a rank for the other 2.5%, add up to 5%.
