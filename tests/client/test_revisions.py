@@ -93,6 +93,18 @@ async def test_a_write_that_may_have_acted_is_never_said_to_have_changed_nothing
             await write()
 
 
+@story
+async def test_a_revocation_that_shuts_out_the_hub_that_took_it_is_saved_at_another(client, hubs):
+    async def reply(body):
+        return replies.pop(0)
+
+    replies = [not_saved("it is in force"), api.Done("done")]
+    for hub in hubs:
+        hub.reply = reply
+    assert await client.revoke_certificate("1f") == api.Done("done")
+    assert sorted(len(hub.queries) for hub in hubs) == [0, 1, 1]
+
+
 def confirm_at_one_address(*replies):
     """None drops the connection. Gives the outcome, and each copy's query."""
 

@@ -1,6 +1,7 @@
 """The far ends of a pump's lines, which a test plays by hand over real TLS."""
 
 import asyncio
+import select
 import socket
 import ssl
 import tempfile
@@ -97,6 +98,15 @@ class Peer:
 async def turn_of(pump):
     pump.when_read((done := asyncio.Event()).set)
     await asyncio.wait_for(done.wait(), 30)
+
+
+def stay_busy_until_told(pump, spare):
+    """Keeps the loop busy until all that has come by now waits for it. `spare` is an idle peer."""
+    (arrivals := select.poll()).register(spare.far, select.POLLIN)
+    for _ in range(2):  # the thread begins the second turn only once it has ended the first
+        spare.line.send(b"?")
+        pump.when_read(tuple)
+        assert arrivals.poll(30_000) and spare.read().pop()
 
 
 def run(test):

@@ -1,7 +1,6 @@
 """The pump's blocks, against Python's own decoder and check."""
 
 import asyncio
-import select
 import time
 from array import array
 from itertools import chain, groupby
@@ -29,7 +28,7 @@ from concordance.wire.messages import (
 )
 from concordance.wire.pump import Owed
 from tests.hub.benches import make_bench, until
-from tests.wire.far_ends import run, turn_of
+from tests.wire.far_ends import run, stay_busy_until_told, turn_of
 from tests.wire.test_channel import Ends
 
 encode = msgspec.msgpack.encode
@@ -56,6 +55,7 @@ def test_each_node_gets_the_batch_with_its_own_fingerprint_and_the_loop_gets_one
             own = msgspec.structs.replace(BATCH, fingerprint=f"n{seat}")
             assert peer.read() == frame(encode([own]))
             peer.say(encode([Replies(300, True, [SUPPORT, reply_of([(1, seat)])])]))
+        stay_busy_until_told(pump, connect())
         await turn_of(pump)
         ((first_id, is_confirmed, seats, blocks, _),) = groups
         assert (first_id, is_confirmed, sorted(seats)) == (300, True, [*range(40)])
@@ -87,7 +87,7 @@ def test_a_block_is_timed_by_its_coming_and_not_by_a_busy_loop():
         await turn_of(pump)
         began_s = time.monotonic()
         peer.say(encode([Replies(1, True, [SUPPORT])]))
-        assert select.select([pump._bells[0]], [], [], 30)[0]
+        stay_busy_until_told(pump, connect())
         told_s = time.monotonic()
         time.sleep(0.5)  # noqa: ASYNC251 - the loop is busy
         await turn_of(pump)

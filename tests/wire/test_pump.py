@@ -13,7 +13,7 @@ from concordance.wire import _pump
 from concordance.wire.frames import frame
 from concordance.wire.pump import Pump
 from tests.hub.benches import until
-from tests.wire.far_ends import Peer, run, turn_of
+from tests.wire.far_ends import Peer, run, stay_busy_until_told, turn_of
 from tests.wire.test_gathering import ask
 
 WORD = frame(b"!")
@@ -119,9 +119,7 @@ def test_a_moment_without_memory_loses_no_frame_and_leaves_no_later_timer_waitin
         await turn_of(pump)
         peer.write(WORD)
         pump.when_sent(lambda _: ended.append(1))
-        (bell := select.poll()).register(pump._bells[0], select.POLLIN)
-        assert bell.poll(30_000)
-        time.sleep(0.05)  # noqa: ASYNC251 - the turn may end a moment after the read
+        stay_busy_until_told(pump, connect())
         with pytest.raises(MemoryError):
             try:
                 api.set_nomemory(0)

@@ -559,14 +559,15 @@ class AsyncClient:
     ) -> api.Done:
         """`serial` is a serial number, or a key's digest without its dashes, in hexadecimal.
 
-        It acts only on nodes: a hub with such a certificate stays linked.
+        A hub with such a certificate is shut out too.
 
         A `member` that is named stays revoked until it is added again. With `before_s`,
         every certificate of that member is revoked too if it was valid before that Unix time.
         """
         query = f"?member={_segment(member)}" if member else ""
         query += f"&before_s={before_s}" if member and before_s else ""
-        return await self._act("PUT", f"/v1/revocations/{_segment(serial)}{query}", is_urgent=True)
+        request = Request("PUT", f"/v1/revocations/{_segment(serial)}{query}", self._admin_token)
+        return decode(await self._order(request, is_urgent=True, may_shut_out=True), api.Done)
 
     async def issue_token(self, request: api.TokenRequest) -> api.TokenInfo:
         """Makes a token. The reply is the only place where its text is ever shown."""
@@ -685,10 +686,12 @@ class AsyncClient:
     async def _read(self, path: str, token: str | None, kind: type[Body]) -> Body:
         return decode(await self._hubs.any(Request("GET", path, token, reply=kind)), kind)
 
-    async def _choose(self) -> WatchedHub:
+    async def _choose(self, *tried: WatchedHub) -> WatchedHub:
         """The hub for an action that goes to only one."""
         request = Request("GET", "/v1/status", self._admin_token, reply=api.Status)
-        return await self._hubs.choose(request, lambda body: _lack_of(decode(body, api.Status)))
+        return await self._hubs.choose(
+            request, lambda body: _lack_of(decode(body, api.Status)), tried
+        )
 
     async def _with_seen_epoch(self, request: Request, hub: WatchedHub) -> Request:
         """The request with the newest epoch, so that it undoes no later one if it is held up."""
@@ -702,7 +705,9 @@ class AsyncClient:
         request = Request(method, path, self._admin_token, body)
         return decode(await self._order(request, is_urgent=is_urgent), api.Done)
 
-    async def _order(self, request: Request, *, is_urgent: bool = False) -> bytes:
+    async def _order(
+        self, request: Request, *, is_urgent: bool = False, may_shut_out: bool = False
+    ) -> bytes:
         """An urgent order only takes trust away, and so it acts even with no majority."""
         named = _with_id(request)
 
@@ -716,7 +721,7 @@ class AsyncClient:
                 return await once(await self._with_own_revision(named, send))
             return await once(await self._with_own_revision(_with_id(request), send))
 
-        return await self._saved(give_at)
+        return await self._saved(give_at, may_shut_out=may_shut_out)
 
     async def _with_urgent_revision(self, restriction: Request, send: Send) -> Request | None:
         """None unless a majority gives one at once."""
@@ -732,8 +737,13 @@ class AsyncClient:
         except Refusal:  # it will say again what is amiss
             return restriction
 
-    async def _saved(self, act: Callable[[WatchedHub], Awaitable[bytes]]) -> bytes:
-        """Acts on one hub. If that hub's own disk turns out to fail, it acts on a sound one."""
+    async def _saved(
+        self, act: Callable[[WatchedHub], Awaitable[bytes]], *, may_shut_out: bool = False
+    ) -> bytes:
+        """Acts on one hub. If that hub's own disk turns out to fail, it acts on a sound one.
+
+        An act that `may_shut_out` the very hub that takes it goes on to the others in any case.
+        """
         hub, status = await self._choose(), Request("GET", "/v1/status", self._admin_token)
         tried, refusals = [], []
         while hub not in tried:
@@ -743,7 +753,9 @@ class AsyncClient:
                 tried.append(hub)
                 refusals.append(unsaved)
             with suppress(Refusal, Unreachable):
-                if not decode(await self._hubs.once(hub, status), api.Status).voting:
+                if may_shut_out:
+                    hub = await self._choose(*tried)
+                elif not decode(await self._hubs.once(hub, status), api.Status).voting:
                     hub = await self._choose()
         raise most_telling(refusals)
 

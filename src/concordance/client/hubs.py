@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Awaitable, Callable, Hashable, Mapping
+from collections.abc import Awaitable, Callable, Container, Hashable, Mapping
 from dataclasses import replace
 from functools import lru_cache
 from typing import TypeVar
@@ -102,9 +102,15 @@ class Hubs:
             self._nearness.note_answer(hubs[0], wait_s, self.transport.busy.get(hubs[0].url))
         return race.value if isinstance(race.value, kind) else decode(body, kind)
 
-    async def choose(self, request: Request, lack: Callable[[bytes], int]) -> WatchedHub:
-        """The first hub whose reply to `request` lacks nothing, or else lacks least."""
-        hubs, fallback = self._in_order(), dict[WatchedHub, int]()
+    async def choose(
+        self, request: Request, lack: Callable[[bytes], int], tried: Container[WatchedHub] = ()
+    ) -> WatchedHub:
+        """The first hub whose reply to `request` lacks nothing, or else lacks least.
+
+        It is one of those `tried` only if there is no other.
+        """
+        hubs = [hub for hub in self._in_order() if hub not in tried] or self._in_order()
+        fallback = dict[WatchedHub, int]()
         while hubs:
             race = Race(hubs, request, _BRIEF_SILENCE_S if fallback else _SILENCE_S, _HEDGE_AFTER_S)
             try:
