@@ -66,6 +66,25 @@ conditions that nobody counted. A weighted sample of the others ended that.
 So a hospital moves to the last row as its rarity goes from 0.2 to 0.3. That row was chosen on these data. Six hospitals of 40,000 notes with
 5,000 conditions had also got worse, from 694 and 1,008 to 853 and 1,101, and were not run again. The next step is a descent that includes both.
 
+**The fitted gain of single words was taken back.** It was 1.22 plus 0.13 times the logarithm of the word's usual share. On the long vague questions of
+`tests/search/test_blend.py`, rare conditions then got 58% of the weight, where their true share is 12.6%. The test allows twice that share.
+
+| `word` | `word_if_usual` | Rare conditions' share |
+|---|---|---|
+| 1.22 | 0.13 | 58.5% |
+| 1.22 | 0.06 | 27.9% |
+| 1.22 | 0.03 | 22.0% |
+| 1.22 | 0 | 19.2% |
+| 1 | 0.03 | 29.2% |
+| **1** | **0** | **22.6%** |
+| 0.8 | 0 | 29.6% |
+| Every constant as before the fit | | 14.1% |
+
+The first guess was the constants for small hospitals, but both sizes shared this one. Both now have 1 and 0, as before the fit. Keeping 1.22 without its
+slope would weigh every word more than either recipe did. These rows are on the test's own data, and **the sizes of sets were not measured again**.
+Every other figure here for the new constants, the snoopers' too, predates this change. The fingerprint of new snapshots changed with it, so that stored models are fitted again.
+That also draws their lots anew, after the rows above were measured. The next descent should include such questions.
+
 ## On fresh seeds
 
 [The results](../docs/results.md#the-scorer-of-070) have the real rule's figures. The gain under attack is smaller there than by the proxy. The eight largest hospitals

@@ -334,7 +334,7 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
     [
         (3, True, "997f68b7c1e65114"),
         (4, True, "ad0322c9fb05d8c4"),
-        (indexing.EDITION, False, "01bf1ce0a20af4e3"),
+        (indexing.EDITION, False, "029f2fd7a20076c5"),
     ],
 )
 def test_every_machine_fits_these_bits(tmp_path, monkeypatch, edition, is_older, bits):

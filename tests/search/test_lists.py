@@ -131,7 +131,7 @@ def test_v4_a_job_that_a_few_verdicts_share_by_chance_names_nothing(tmp_path):
     [
         (3, True, "a7996d3cbb32a112"),
         (4, True, "255395447e7006cd"),
-        (indexing.EDITION, False, "8485578db3584976"),
+        (indexing.EDITION, False, "0edc10f5200423ef"),
     ],
 )
 def test_every_machine_weighs_a_list_to_these_bits_whatever_was_asked_before(

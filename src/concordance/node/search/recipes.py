@@ -12,7 +12,9 @@ class Recipe(NamedTuple):
 
     # A feature weighs its scale times the logarithm of a ratio of rates, times:
     word: float = 1
-    word_if_usual: float = 0  # times the logarithm of its usual share
+    # Times the logarithm of its usual share. The fit chose 0.13, which lets rare conditions crowd
+    # the replies to long vague questions. Raise it only by a fit that includes such questions.
+    word_if_usual: float = 0
     pair: float = 1
     past: float = 1
     against: float = 1  # where the ratio is under 1, since a hidden count may have made it so
@@ -33,8 +35,6 @@ class Recipe(NamedTuple):
 
 PLAIN = Recipe()  # for lists, and for snapshots from before 0.7.0, whose scores must not change
 _LARGE = Recipe(
-    word=1.22,
-    word_if_usual=0.13,
     pair=0.7,
     past=2,
     against=0.5,

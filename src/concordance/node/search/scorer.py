@@ -133,7 +133,7 @@ def table_for(snapshot: Path, floor: int, conditions: Sequence[Condition]) -> by
 
 
 def _fingerprint(index: Index, manifest: Manifest, floor: int) -> str:
-    fit = f"{_FIT} {index.has_documents}" + " tested-2" * index.tests_cells
+    fit = f"{_FIT} {index.has_documents}" + " tested-3" * index.tests_cells
     method = f"{_METHOD} {fit}" if is_worth_fitting(index) else _METHOD
     identity = f"{method} {FORM_RULES} {rules_of(index.reading)} {manifest.digest} {floor}"
     return hashlib.sha256(identity.encode()).hexdigest()[:32]
