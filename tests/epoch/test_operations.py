@@ -104,7 +104,7 @@ def test_no_backup_lacks_a_revocation_without_saying_so(make_cluster, tmp_path):
     cluster.restart("hub-1", "hub-2")
     eventually(lambda: not note.read_text())
     done = concordance("hub", "backup", config, backup)
-    assert ("4 standing orders" in done.stdout, done.stderr) == (True, "")
+    assert ("5 standing orders" in done.stdout, done.stderr) == (True, "")
 
     cluster.kill("hub-1", "hub-2")
     eventually(note.read_text)
