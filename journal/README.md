@@ -189,6 +189,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [On separate machines](separate-machines.md)
 - [How `bench` and `evaluate` load a cluster](load-method.md)
 - [What only more machines can answer](many-machines.md)
+- [The main job before the native links](main-job-at-57d1ed47.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Each node at its own pace](own-pace.md)
 
