@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from concordance.hub.epochs.vocabulary import Vocabulary
+from concordance.hub.epochs.familiar_words import FamiliarWords
 
 BUDGET, RARELY = 8, 0.01
 PARTS = ("heldout", "off topic", "requests")
@@ -74,7 +74,7 @@ for path in sys.argv[1:]:
     print(f"{Path(path).stem:44}", *(f"{part:>9}" for part in PARTS))
     asked = {part: [each[0] for each in parts[part]] for part in parts}
     users = Counter(word for text in asked["calibration"] for word in words(text))
-    is_unusual = Vocabulary(asked["calibration"]).is_unusual
+    is_unusual = FamiliarWords(asked["calibration"]).is_unusual
     shipped = [np.array(list(map(is_unusual, asked[part]))) for part in PARTS]
     print(f"{'as shipped':44}", *(f"{each.mean():9.1%}" for each in shipped))
     for least in (1, 3, 5):

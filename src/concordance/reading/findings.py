@@ -23,8 +23,9 @@ Mark = Literal["present", "absent", "relative", "sought"]
 
 _HEADING = "[findings]\n"
 _PAST = "past"  # stands for the mark of a present finding that is past
+_VERBATIM = "="  # follows the mark
 _LINE = re.compile(
-    r"(present|past|absent|relative|sought)\t([^\t]*)"
+    r"((?:present|past|absent|relative|sought)=?)\t([^\t]*)"
     r"(?:\t([^\t]*)(?:\t(-?[0-9]{1,20}(?:\.[0-9]{1,20})?(?:e[-+][0-9]{2,3})?)?(?:\t([^\t]+))?)?)?"
 )
 _LEADS = {"present": "", "absent": "no ", "relative": "family history of ", "sought": "rule out "}
@@ -46,6 +47,10 @@ class Finding(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     value: float | None = None
     unit: Annotated[str, Meta(max_length=255)] | None = None
     past: bool = False  # the patient had it, and may not now. It bears only on a present one.
+    verbatim: bool = False  # a vocabulary leaves its words as they are
+    # Hubs set these two in a reading, and ignore them in a question.
+    understood: bool = True  # if not, the nodes were given only its words
+    may_mean: tuple[str, ...] = ()  # the names that an ambiguous word of it stands for
 
     @property
     def words(self) -> str:
@@ -99,7 +104,8 @@ def _line(finding: Finding) -> str:
         raise ValueError(f"a finding's mark is one of {', '.join(_LEADS)}")
     if not math.isfinite(finding.value or 0):
         raise ValueError("a finding's value must be a finite number")
-    mark = _PAST if finding.past and finding.mark == "present" else finding.mark
+    mark: str = _PAST if finding.past and finding.mark == "present" else finding.mark
+    mark += _VERBATIM * finding.verbatim
     return "\t".join((mark, text, code, _number(finding.value), unit)).rstrip()
 
 
@@ -114,7 +120,8 @@ def _parsed(question: str) -> tuple[Finding, ...]:
         if not (found := _LINE.fullmatch(line)) or not (found[2] or found[3]):
             return ()
         mark, text, code, value, unit = found.groups()
-        details = code or None, float(value) if value else None, unit, mark == _PAST
+        mark, verbatim, _ = mark.partition(_VERBATIM)
+        details = code or None, float(value) if value else None, unit, mark == _PAST, bool(verbatim)
         findings.append(Finding(text, "present" if mark == _PAST else mark, *details))  # type: ignore[arg-type]
     return tuple(findings)
 

@@ -67,7 +67,7 @@ class Examining(Struct, array_like=True, tag=0, gc=False):
         choices, lack_of_proof = within_proof(epoch, text, self.candidates, choices)
         if cohort := epoch.rule.place_for(text, choices.asked):
             choices = choices._replace(cohort=cohort)
-        is_unusual = epoch.vocabulary is not None and epoch.vocabulary.is_unusual(text)
+        is_unusual = epoch.familiar is not None and epoch.familiar.is_unusual(text)
         return Examined(choices, lack_of_proof, is_unusual)
 
 

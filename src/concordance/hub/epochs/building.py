@@ -13,7 +13,7 @@ from concordance.epoch.bridge import own_rule
 from concordance.epoch.codec import decode_calibration
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import EpochRule
-from concordance.hub.epochs.vocabulary import Vocabulary
+from concordance.hub.epochs.familiar_words import FamiliarWords
 from concordance.merge.workers import threads_for_a_hub
 from concordance.wire.numbering import Numbering
 
@@ -25,7 +25,7 @@ class Built(NamedTuple):
 
     key: str  # by the code that built it, which is newer than the hub's after an upgrade in place
     rule: EpochRule
-    vocabulary: Vocabulary
+    familiar: FamiliarWords
     numbering: Numbering | None
 
 
@@ -45,10 +45,10 @@ class Builder:
         return Built(key_of(record), rule, *self._words)
 
     @cached_property
-    def _words(self) -> tuple[Vocabulary, Numbering | None]:
+    def _words(self) -> tuple[FamiliarWords, Numbering | None]:
         asked = [each.asked for each in self._calibration.cutoff]
         numbering = None if self._calibration.catalogue else Numbering(e.candidates for e in asked)
-        return Vocabulary([each.question for each in asked]), numbering
+        return FamiliarWords([each.question for each in asked]), numbering
 
 
 def key_of(record: EpochRecord) -> str:

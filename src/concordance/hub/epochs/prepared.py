@@ -13,10 +13,10 @@ from concordance.epoch.cohorts import cohorts_of, within
 from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import Calibration, EpochRecord, digest
 from concordance.epoch.rule import EpochRule, terms_of_cohort, terms_of_floors
+from concordance.hub.epochs.familiar_words import FamiliarWords
 from concordance.hub.epochs.groups import groups_in
 from concordance.hub.epochs.heirs import Heirs
 from concordance.hub.epochs.unproven import why_unproven
-from concordance.hub.epochs.vocabulary import Vocabulary
 from concordance.hub.epochs.watch_names import watch_name
 from concordance.hub.nodes.drift import replay_key
 from concordance.hub.nodes.outcome import Panel
@@ -45,7 +45,7 @@ class PreparedEpoch:
         record: EpochRecord,
         calibration: Calibration,
         rule: EpochRule,
-        vocabulary: Vocabulary | None = None,
+        familiar: FamiliarWords | None = None,
         numbering: Numbering | None = None,
         earlier: Sequence["PreparedEpoch"] = (),  # those that it bridges
     ) -> None:
@@ -54,7 +54,7 @@ class PreparedEpoch:
         self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
         self.rule = rule
         self.earlier = _earlier_rules(record, calibration, earlier)
-        self.vocabulary = vocabulary  # only an epoch that serves needs one
+        self.familiar = familiar  # only an epoch that serves needs one
         self.summary = summarise(record, calibration, rule.cohorts)
         self.summary.size_bound = rule.size_bound
         self.mean_list_length = fmean(len(each.asked.candidates) for each in calibration.cutoff)

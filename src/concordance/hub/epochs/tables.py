@@ -78,7 +78,7 @@ class Tables:
         self.problem = None
         self._changes.notify()
         epoch = PreparedEpoch(
-            record, calibration, built.rule, built.vocabulary, built.numbering, earlier
+            record, calibration, built.rule, built.familiar, built.numbering, earlier
         )
         if is_new and not epoch.panel.dispensable:
             await self.drift.wait_for_all(record)

@@ -16,7 +16,7 @@ _NOT_IN_WORDS = (string.punctuation + string.digits).encode()
 _AS_SPACES = bytes.maketrans(_NOT_IN_WORDS, b" " * len(_NOT_IN_WORDS))
 
 
-class Vocabulary:
+class FamiliarWords:
     """The words that several questions used, and how small a share of them is unusual."""
 
     def __init__(self, questions: Sequence[str]) -> None:
