@@ -123,9 +123,11 @@ def promise_of(found: AnswerOrLeads) -> str:
 
 def _remarks(answer: Answer) -> list[tuple[object, str]]:
     whole = answer.whole_catalogue
+    is_marked = any(e.must_not_miss for some in (answer.answers, answer.not_excluded) for e in some)
     return [
         (whole, "This set is the whole catalogue, so nothing is ruled out."),
         (not (answer.answers or whole), "This set is empty: no candidate has enough support."),
+        (is_marked, "Name first the conditions that are marked `must_not_miss`."),
         (answer.not_excluded, "The conditions in `not_excluded` can't be ruled out either."),
         (answer.whole_strata, "No condition of the `whole_strata` is ruled out."),
         (answer.unusual, "This question is unlike the calibration's, so its set may mean little."),

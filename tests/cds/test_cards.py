@@ -139,7 +139,8 @@ def test_a_card_claims_the_guarantee_only_for_charts_that_are_read_as_the_cases_
     with Client.from_profile(cluster.profile, "cds") as client:
         expected = [e.text for e in client.ask(chart.question, findings=chart.findings).answers]
     lines = detail.split("Such lists")[0].split("\n")
-    listed = [line[2:].replace("\\", "") for line in lines if line[:2] == "- "]
+    rows = [line[2:].replace("\\", "") for line in lines if line[:2] == "- "]
+    listed = [name for row in rows for name in row.split(" kinds: ")[-1].split("; ")]
     assert expected and sorted(listed) == sorted(expected)
     assert "has not shown" in shown(days=7)
     calibrate(cluster, catalogue=read_catalogue(catalogue))  # the default one, on typed cases
@@ -336,7 +337,26 @@ def test_a_precaution_counts_in_the_set_and_is_listed_last():
         [card] = await cards(bundle_of({}))
         assert card["summary"] == "Diagnoses to consider: 2"
         supported, rest = card["detail"].split("Kept as a precaution")
-        assert supported.strip() == "- b" and "- a" in rest
+        assert supported.strip().endswith("first:\n\n- b") and "- a" in rest
+
+    with_service(test)
+
+
+def test_a_card_has_the_pages_order_and_groups_with_the_gravest_first():
+    async def test(ehr, cards, hubs):
+        for hub in hubs:
+            hub.reply.answers = [
+                KeptCandidate("y", 0, precaution=True, group="g", must_not_miss=True),
+                KeptCandidate("z", 0.5, group="g"),
+                KeptCandidate("b", 0.4),
+                KeptCandidate("x", 0.3, group="g"),
+                KeptCandidate("a", 0),
+            ]
+            hub.reply.not_excluded = [NotExcluded("r", None, False, must_not_miss=True)]
+        [card] = await cards(bundle_of({}))
+        assert card["summary"] == "Diagnoses to consider: 5, of which 1 must not be missed"
+        listed = re.findall(r"(?m)^- (.*)", card["detail"].replace("\\", ""))
+        assert listed == ["y", "g, 2 kinds: z; x", "b", "a", "r"]
 
     with_service(test)
 

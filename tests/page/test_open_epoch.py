@@ -116,6 +116,18 @@ def test_kinds_of_one_thing_read_as_one_line_and_the_shorter_list_is_marked(page
     expect(page.locator("#assured li:has(> .short) > bdi")).to_have_text(["acute abscess"])
 
 
+def test_what_must_not_be_missed_comes_first_and_no_list_hides_it_silently(page):
+    answers = [kept(COLI, must_not_miss=True, precaution=True, group="g"), kept(MOUTH, group="g")]
+    rare = [{"text": REVERSAL, "backed": False, "must_not_miss": True}]
+    reply_with(page, made_up_answer(answers=answers, not_excluded=rare))
+    ask(page, "fever")
+    expect(page.locator("#outcome .rows li > bdi:visible")).to_have_text([COLI, MOUTH, REVERSAL])
+    expect(names(page, "gravest")).to_have_text([COLI])
+    expect(page.locator("#headline")).to_have_text("2 conditions to consider")
+    paste(page, MOUTH)
+    expect(page.locator("#outcome")).to_contain_text(f"must not be missed: {COLI}.")
+
+
 def test_reasons_come_on_request_and_a_refusal_of_them_leaves_the_set(page, client, case):
     question, answer = case
     given = {each.text: each for each in client.reasons(question).conditions}

@@ -14,8 +14,9 @@ from concordance.cds.pages import Json, patient_of, whole_prefetch
 from concordance.client.asynchronous import AsyncClient
 from concordance.client.errors import NotFound, NotProven
 from concordance.errors import ConcordanceError
-from concordance.wire.api import Answer, AnswerOrLeads, KeptCandidate, Leads, NotExcluded
+from concordance.wire.api import Answer, AnswerOrLeads, Leads, NotExcluded
 from concordance.wire.calls import NO_PATIENT
+from concordance.wire.sections import line_in_words, sections_of, sections_outside
 
 _MOST_LEADS = 20
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
@@ -26,9 +27,9 @@ def _plain(text: str) -> str:
     return re.sub(f"[{re.escape(string.punctuation)}]", r"\\\g<0>", " ".join(text.split()))
 
 
-def _as_list(candidates: Iterable[KeptCandidate | NotExcluded]) -> str:
-    """In alphabetical order, since a card's reader would take the first for the answer."""
-    return "\n".join(sorted(f"- {_plain(each.text)}" for each in candidates))
+def _as_list(title: str, lines: Iterable[str]) -> str:
+    listed = "\n".join(f"- {_plain(each)}" for each in lines)
+    return listed and f"{title}:\n\n{listed}"
 
 
 def _card(summary: str, *paragraphs: object) -> Json:
@@ -49,7 +50,7 @@ async def card_for(
     try:
         async with asyncio.timeout(wait_s):
             try:
-                reply = await ask(service=service, accept_unproven=accept_unproven)
+                reply = await ask(service=service, details=True, accept_unproven=accept_unproven)
             except NotFound:
                 return await _without_service(service, ask, accept_unproven)
     except TimeoutError:
@@ -91,7 +92,7 @@ def _unproven(why: str, leads: list[str] | None) -> Json:
     )
     if not leads:
         return _card("No checked set of diagnoses for this chart", cause, "This rules nothing out.")
-    named = "; ".join(map(_plain, sorted(leads[:_MOST_LEADS])))
+    named = "; ".join(map(_plain, leads[:_MOST_LEADS]))
     more = f", and {len(leads) - _MOST_LEADS:,} more" if len(leads) > _MOST_LEADS else ""
     caution = "These may often miss the diagnosis, and rule nothing out."
     return _card(
@@ -100,31 +101,43 @@ def _unproven(why: str, leads: list[str] | None) -> Json:
 
 
 def _card_of(answer: Answer) -> Json:
-    backed = [each for each in answer.not_excluded if each.backed]
-    unbacked = len(answer.not_excluded) - len(backed)
-    not_excluded = (
-        backed and f"Not ruled out, with some support:\n\n{_as_list(backed)}",
-        unbacked and f"Conditions that the records can neither support nor rule out: {unbacked}.",
-    )
+    not_excluded = _not_excluded(answer.not_excluded)
     if not answer.answers:
         return _card(
             "No listed diagnosis has enough support", "This rules nothing out.", *not_excluded
         )
     note = (
         f"Such lists hold the diagnosis in at least {answer.coverage:.0%} of cases, if it is among "
-        f"the conditions that the consortium lists. Epoch {answer.epoch}."
+        "the conditions that the consortium lists. It may be any of these, whatever its place. "
+        f"Epoch {answer.epoch}."
     )
+    cause = "some hospitals did not reply"
+    cause += ", or only the guide suggests them" if answer.guided else ""
+    cause = "the service has just been updated" if answer.bridged else cause
+    titles = {
+        "must_not_miss": "Must not be missed",
+        "assured": "Supported by the hospitals, with the best supported first",
+        "unassured": "With support from few hospitals or none",
+        "precaution": f"Kept as a precaution, since {cause}",
+    }
+    sections = sections_of(answer.answers)
+    lists = [_as_list(titles[name], map(line_in_words, own)) for name, own in sections.items()]
     summary = f"Diagnoses to consider: {len(answer.answers)}"
-    supported = _as_list(each for each in answer.answers if not each.precaution)
-    if precautions := _as_list(each for each in answer.answers if each.precaution):
-        cause = "some hospitals did not reply"
-        cause += ", or only the guide suggests them" if answer.guided else ""
-        cause = "the service has just been updated" if answer.bridged else cause
-        precautions = f"Kept as a precaution, since {cause}:\n\n{precautions}"
+    if marked := sections.get("must_not_miss"):
+        summary += f", of which {len(marked)} must not be missed"
     unusual = (
         answer.unusual and "These findings are unlike the checked cases: this may mean little."
     )
-    return _card(summary, unusual, supported, precautions, note, *not_excluded)
+    return _card(summary, unusual, *lists, note, *not_excluded)
+
+
+def _not_excluded(conditions: list[NotExcluded]) -> list[object]:
+    marked, backed, rest = sections_outside(conditions)
+    return [
+        _as_list("Not ruled out, and must not be missed", (each.text for each in marked)),
+        _as_list("Not ruled out, with some support", (each.text for each in backed)),
+        rest and f"Conditions that the records can neither support nor rule out: {len(rest)}.",
+    ]
 
 
 async def cards_for(

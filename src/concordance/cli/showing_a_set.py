@@ -1,7 +1,8 @@
 """How `concordance ask` prints a set, and its reasons."""
 
 from concordance.cli.terminal import say, say_table
-from concordance.wire.api import Answer, KeptCandidate, Leads, Reasons
+from concordance.wire.api import Answer, KeptCandidate, Leads, NotExcluded, Reasons
+from concordance.wire.sections import line_in_words, sections_of, sections_outside
 
 _READ_AS = {
     "present": "present",
@@ -26,20 +27,28 @@ def say_reading(answer: Answer | Leads) -> None:
 
 
 def say_set(answer: Answer) -> None:
-    """A line for each condition, or for related ones together, with the strongest first."""
+    """A line for each condition, or for related ones together, in the page's order."""
     is_shorter = 0 < sum(each.shortlisted for each in answer.answers) < len(answer.answers)
-    lines: dict[object, list[KeptCandidate]] = {}
-    for at, each in enumerate(answer.answers):
-        lines.setdefault((each.group or at, each.precaution), []).append(each)
 
-    def words(kinds: list[KeptCandidate]) -> str:
-        names = "; ".join(each.text + " *" * (is_shorter and each.shortlisted) for each in kinds)
-        return f"{kinds[0].group}, {len(kinds)} kinds: {names}" if kinds[1:] else names
+    def name(each: KeptCandidate) -> str:
+        star = " *" * (is_shorter and each.shortlisted)
+        return each.text + star + " (must not be missed)" * each.must_not_miss
 
-    rows = [(assured(kinds[0]), words(kinds)) for kinds in lines.values()]
+    lines = [line for section in sections_of(answer.answers).values() for line in section]
+    rows = [(assured(line[0]), line_in_words(line, name)) for line in lines]
     say_table([("Assured support", "Candidate"), *rows])
     if is_shorter and (coverage := answer.shortlist_coverage):
         say(f"* The shorter list. Such lists hold the right answer on at least {coverage:.0%}.")
+
+
+def say_not_excluded(conditions: list[NotExcluded]) -> None:
+    """Names only those that must not be missed, or have support."""
+    marked, backed, rest = sections_outside(conditions)
+    for label, some in ("must not be missed", marked), ("some hospital supports them", backed):
+        if some:
+            say(f"Not ruled out, and {label}: {'; '.join(each.text for each in some)}")
+    if count := len(rest):
+        say(f"Not ruled out, though without real support: {count:,} conditions; --json lists them.")
 
 
 def say_reasons(reasons: Reasons) -> None:

@@ -89,7 +89,7 @@ def encode_calibration(calibration: Calibration) -> Iterator[bytes]:
         yield from _list_field(name, fields.pop(name), stored)
     yield from _list_field("texts", list(texts))
     catalogue = fields.pop("catalogue")
-    yield from _list_field("catalogue", catalogue.conditions if catalogue else ())
+    yield from _list_field("catalogue", catalogue.as_given if catalogue else ())
     for name, value in fields.items():
         yield _encode(name) + _encode(value)
 

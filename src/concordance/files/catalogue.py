@@ -18,6 +18,7 @@ from concordance.files.code_lists import (
     fixed_column_entries,
     is_fhir,
     is_withdrawn,
+    is_yes,
 )
 from concordance.files.lists import list_items, states_its_start
 from concordance.files.omissions import Omissions
@@ -60,9 +61,10 @@ _NAMED_CODES = {
 }
 _CODES = [*_spelled("code", "concept code", "diagnosis code", "icd", "icd code"), *_NAMED_CODES]
 _SYSTEMS = _spelled("code system", "vocabulary id")
+_MUST_NOT_MISS = _spelled("must not miss", "must not be missed")
 _LAYOUTS = [
     *product(["id", *_CODES], _TEXTS),
-    *product(_TEXTS, ["synonyms", "stratum", "strata", "group", "parent"]),
+    *product(_TEXTS, ["synonyms", "stratum", "strata", "group", "parent", *_MUST_NOT_MISS]),
 ]
 _OBSOLETE = re.compile(r"(?i)obsolete[ :_]|(?-i:MOVED TO \d|REMOVED FROM DATABASE)")  # OBO, OMIM
 _ONTOLOGY = re.compile(
@@ -234,6 +236,7 @@ def _entry(named: dict[str, object], synonym_cells: list[object]) -> Entry:
         "stratum": first(["stratum", "strata"]),
         "group": group if isinstance(group := first(["group", "parent"]), str | int) else None,
         "system": system,
+        "must_not_miss": is_yes("must_not_miss", _optional(first(_MUST_NOT_MISS))),
         "is_published": id is not None and column != "text",
     }
     return msgspec.convert(fields, Entry)
@@ -290,6 +293,7 @@ def _condition(entry: Entry, code: Code | None, system: str, strata: dict[str, s
         "synonyms": list(dict.fromkeys(synonyms)),
         "stratum": stratum and strata.setdefault(fold(stratum), stratum),
         "group": _optional(entry.group),
+        "must_not_miss": entry.must_not_miss,
     }
     return msgspec.convert(fields, Condition)
 

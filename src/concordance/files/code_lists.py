@@ -34,6 +34,13 @@ _CODE_LINE = re.compile(
 )
 
 
+def is_yes(name: str, cell: str | None) -> bool:
+    """For a column that has yes, no or nothing. Raises `ValueError`."""
+    if cell is not None and cell.lower() not in _YES | _NO:
+        raise ValueError(f"`{name}` is yes or no, and not {cell[:40]!r}")
+    return cell is not None and cell.lower() in _YES
+
+
 class Entry(Struct):
     """One row of a catalogue's file, whatever its form."""
 
@@ -43,6 +50,7 @@ class Entry(Struct):
     stratum: str | None = None
     group: str | int | None = None
     system: str | None = None
+    must_not_miss: bool = False
     is_published: bool = False  # so its texts may repeat
     is_heading: bool = False  # no record has its code, though one may have a code under it
 

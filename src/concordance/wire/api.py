@@ -162,6 +162,7 @@ class AskRequest(_Asks, forbid_unknown_fields=True, omit_defaults=True):
     # Turn it on with thousands of conditions. See journal/brief-answers.md.
     brief: bool = False
     # Marks the shorter list, which is about half of a set, and names groups of related conditions.
+    # It puts first what must not be missed.
     # Off because it costs the hub time. Turn it on for people. See journal/shorter-list.md.
     details: bool = False
     # Asks for `Leads` in place of the refusal `not_proven`. Off because they claim nothing: those
@@ -187,14 +188,16 @@ class KeptCandidate(Struct, omit_defaults=True, gc=False):
     precaution: bool = field(default_factory=_always_sent_false)
     shortlisted: bool = False  # only with `details`
     group: str | None = None  # likewise: what it and others of the catalogue are kinds of
+    must_not_miss: bool = False  # likewise: the catalogue says so, and these then come first
 
 
-class NotExcluded(Struct, frozen=True, gc=False):
+class NotExcluded(Struct, frozen=True, omit_defaults=True, gc=False):
     """A condition of a stratum that is not in the set, and can't be ruled out either."""
 
     text: str
     id: str | None
     backed: bool  # whether it has real support. This carries no guarantee.
+    must_not_miss: bool = False  # the catalogue says so
 
 
 def _always_sent_default() -> str:

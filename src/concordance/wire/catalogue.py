@@ -9,6 +9,7 @@ from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from concordance.errors import ConcordanceError
 from concordance.wire.codes import Code, looks_like_code, read_code, read_diagnosis
@@ -42,6 +43,7 @@ class Condition(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=T
     synonyms: Annotated[tuple[ConditionName, ...], Meta(max_length=MAX_SYNONYMS)] = ()
     stratum: ConditionName | None = None
     group: ConditionName | None = None  # a heading for it and its relatives, or a condition's id
+    must_not_miss: bool = False  # it is then shown first, in any set that holds it
 
 
 class CatalogueEdition(Struct):
@@ -51,6 +53,7 @@ class CatalogueEdition(Struct):
     successors: dict[str, str] = {}  # from every map so far, by folded id or text
     former: dict[str, str] = {}  # by each folded id or text that an edition gave up
     split: list[str] = []  # the conditions that editions have taken narrower ones out of
+    must_not_miss: list[str] = []  # the texts of those that are so marked
 
 
 def codes_of(id: str | None, names: Iterable[str]) -> list[Code]:
@@ -91,10 +94,18 @@ def is_row(id: str | None) -> bool:
 
 
 class Catalogue:
-    """Checked conditions in the order of their texts. Replies name each by its place in it."""
+    """Checked conditions in the order of their texts. Replies name each by its place in it.
+
+    Only `as_given` and `must_not_miss` have that mark. No node, rule or digest sees it, so it
+    can't change a set.
+    """
 
     def __init__(self, conditions: Iterable[Condition]) -> None:
-        self.conditions = tuple(sorted(conditions, key=lambda condition: condition.text))
+        self.as_given = given = tuple(sorted(conditions, key=lambda condition: condition.text))
+        self.must_not_miss = frozenset(at for at, each in enumerate(given) if each.must_not_miss)
+        self.conditions = tuple(
+            replace(each, must_not_miss=False) if each.must_not_miss else each for each in given
+        )
         if not 0 < len(self.conditions) <= MAX_CONDITIONS:
             count = len(self.conditions)
             raise BadCatalogue(f"a catalogue has 1 to {MAX_CONDITIONS:,} conditions, not {count:,}")

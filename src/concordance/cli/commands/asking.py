@@ -28,7 +28,6 @@ if TYPE_CHECKING:
         AuditSummary,
         Explanation,
         Leads,
-        NotExcluded,
     )
 
 _SUPPORTERS_SHOWN = 6
@@ -68,7 +67,7 @@ def ask(
     from msgspec import to_builtins
 
     from concordance.cli.asking_a_file import ask_file
-    from concordance.cli.showing_a_set import say_reading, say_reasons, say_set
+    from concordance.cli.showing_a_set import say_not_excluded, say_reading, say_reasons, say_set
     from concordance.client.blocking import Client
     from concordance.client.errors import NotProven
     from concordance.files.questions import read_candidates
@@ -122,7 +121,7 @@ def ask(
         say_set(answer)
     elif not answer.whole_catalogue:
         say("The set is empty: no candidate has enough support. This is not a refusal.")
-    _say_not_excluded(answer.not_excluded)
+    say_not_excluded(answer.not_excluded)
     for stratum in answer.whole_strata:
         say(f"No condition of the stratum {stratum!r} is ruled out; --json lists them.")
     if reasons:
@@ -172,6 +171,7 @@ def explain(
     profile: ProfileOption = None,
 ) -> None:
     """Recompute a past answer from the audit record, and say why candidates were dropped."""
+    from concordance.cli.showing_a_set import say_not_excluded
     from concordance.client.blocking import Client
     from concordance.client.errors import NotFound, Unreachable
 
@@ -197,7 +197,7 @@ def explain(
         _say_uncounted(explanation)
         say()
         _say_support(explanation, candidate or [])
-        _say_not_excluded(explanation.not_excluded)
+        say_not_excluded(explanation.not_excluded)
     if explanation.matches is False:
         raise ConcordanceError(f"the recomputed set of {answer_id} differs from the recorded one")
 
@@ -249,14 +249,6 @@ def _say_support(explanation: "Explanation", wanted: list[str]) -> None:
     say("short by what the group of nodes that came nearest lacked, to reach that group's cutoff.")
     if explanation.guided:
         say("This epoch uses a guide, which advised none of the dropped ones.")
-
-
-def _say_not_excluded(conditions: "list[NotExcluded]") -> None:
-    backed = [each.text for each in conditions if each.backed]
-    if backed:
-        say(f"Not ruled out, and some hospital supports them: {'; '.join(backed)}")
-    if rest := len(conditions) - len(backed):
-        say(f"Not ruled out, though without real support: {rest:,} conditions; --json lists them.")
 
 
 def _strongest(support: dict[str, int]) -> str:

@@ -91,7 +91,7 @@ def describe_not_excluded(
 ) -> list[NotExcluded]:
     """Names the conditions that can't be ruled out, less those that a filter hides."""
     return [
-        NotExcluded(each.text, each.id, backed)
+        NotExcluded(each.text, each.id, backed, each.text in epoch.must_not_miss)
         for index, backed in not_excluded
         for each in _names(epoch, choices, index)
     ]

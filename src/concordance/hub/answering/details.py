@@ -1,4 +1,4 @@
-"""What helps a person to read a set: its shorter list, and which conditions are related."""
+"""What helps a person to read a set: its shorter list, its groups, and what must not be missed."""
 
 from msgspec.structs import replace
 
@@ -17,8 +17,14 @@ def with_details(
     short = [] if answer.whole_catalogue else rule.shortlisted(replies, decision.kept)
     marked = {each.text for each in describe_kept(epoch, choices, decision._replace(kept=short))}
     answers = [
-        replace(each, shortlisted=each.text in marked, group=epoch.groups.get(each.text))
+        replace(
+            each,
+            shortlisted=each.text in marked,
+            group=epoch.groups.get(each.text),
+            must_not_miss=each.text in epoch.must_not_miss,
+        )
         for each in answer.answers
     ]
+    answers.sort(key=lambda each: not each.must_not_miss)
     coverage = None if answer.whole_catalogue else rule.shortlist_coverage
     return replace(answer, answers=answers, shortlist_coverage=coverage)

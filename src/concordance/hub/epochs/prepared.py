@@ -51,7 +51,7 @@ class PreparedEpoch:
     ) -> None:
         self.record = record
         self.calibration = calibration
-        self._conditions = calibration.catalogue.conditions if calibration.catalogue else ()
+        self._conditions = calibration.catalogue.as_given if calibration.catalogue else ()
         self.rule = rule
         self.earlier = _earlier_rules(record, calibration, earlier)
         self.familiar = familiar  # only an epoch that serves needs one
@@ -89,9 +89,17 @@ class PreparedEpoch:
         """Each condition of a stratum in JSON, by whether it is backed, and then by place."""
         in_strata = [(at, each) for at, each in enumerate(self._conditions) if each.stratum]
         return [
-            {at: json.encode(NotExcluded(each.text, each.id, backed)) for at, each in in_strata}
+            {
+                at: json.encode(NotExcluded(e.text, e.id, backed, e.must_not_miss))
+                for at, e in in_strata
+            }
             for backed in (False, True)
         ]
+
+    @cached_property
+    def must_not_miss(self) -> frozenset[str]:
+        """The texts of the conditions that are so marked."""
+        return frozenset(each.text for each in self._conditions if each.must_not_miss)
 
     @cached_property
     def texts_and_ids(self) -> tuple[Sequence[str], Sequence[str | None]]:

@@ -35,6 +35,7 @@ class Editions:
                 dict(past.successors),
                 dict(past.former),
                 [text for text, _ in past.split_ms if text],
+                sorted(epoch.must_not_miss),
             )
             body = msgspec.json.encode(edition)
             self._kept[service] = epoch.record.calibration_digest, body

@@ -3,9 +3,8 @@
 import { invitation } from "./confirm.js";
 import { button, byId, counted, element, isolated, number } from "./dom.js";
 import { readingSection } from "./reading.js";
-import { rows } from "./rows.js";
+import { everyRow, rows } from "./rows.js";
 
-const WITH_BARS = true;
 const LARGE_SET = 10;
 const FIRST_LEADS = 15;
 
@@ -145,8 +144,9 @@ function showAnswer(turn, status, listed, askWhy, asked, invited) {
   const chosen = new Set(listed.filter(({ known }) => known && isOpen).map(({ text }) => text));
   const isShown = ({ text }) => !chosen.size || chosen.has(text);
   const kept = answer.answers.filter(isShown);
-  const supported = kept.filter(({ precaution }) => !precaution);
-  const precautions = kept.filter(({ precaution }) => precaution);
+  const ordinary = kept.filter((each) => !each.must_not_miss);
+  const supported = ordinary.filter(({ precaution }) => !precaution);
+  const precautions = ordinary.filter(({ precaution }) => precaution);
   const everything = [...answer.answers, ...(answer.not_excluded ?? [])];
   const rare = (answer.not_excluded ?? []).filter(isShown);
   const hidden = answer.answers.filter((each) => !isShown(each));
@@ -155,10 +155,11 @@ function showAnswer(turn, status, listed, askWhy, asked, invited) {
   const returned = new Set(everything.map(({ text }) => text));
   const dropped = [...chosen].filter((text) => !returned.has(text)).map((text) => ({ text }));
   showResult(
-    headline(supported.length, precautions.length, chosen.size),
+    headline(kept.length - precautions.length, precautions.length, chosen.size),
     ...asked,
     ...cautions(answer, status),
     isOpen && narrowing(listed, chosen.size, hidden),
+    gravestSection(kept.filter((each) => each.must_not_miss), kept),
     supportedSection(supported, answer, isUnchecked),
     precautionSection(precautions, answer),
     shorterList(answer, kept),
@@ -228,7 +229,9 @@ function cautions(answer, { alerts }) {
 function narrowing(listed, chosen, hidden) {
   const unknown = listed.length - chosen;
   const supported = number(hidden.filter(isAssured).length);
+  const marked = hidden.filter((each) => each.must_not_miss).map(({ text }) => text);
   const sentences = [
+    marked.length && `Hidden by your list, and must not be missed: ${marked.join("; ")}.`,
     hidden.length &&
       `Your list hides ${number(hidden.length)} of the set, ${supported} of them with assured ` +
         "support. You can see them below.",
@@ -240,6 +243,19 @@ function narrowing(listed, chosen, hidden) {
 function section(id, title, explanation, ...parts) {
   const heading = element("h3", {}, title);
   return element("section", { id }, heading, paragraph("hint", explanation), ...parts);
+}
+
+// None is folded into a group, or behind "Show more".
+function gravestSection(marked, kept) {
+  return (
+    marked.length &&
+    section(
+      "gravest",
+      "Must not be missed",
+      "These are in the set, and come first because the consortium has marked them. That makes them no likelier.",
+      everyRow(marked, kept),
+    )
+  );
 }
 
 // The hospitals share their support out over a list, even if nothing on it is a condition.
@@ -263,7 +279,7 @@ function supportedSection(supported, answer, isUnchecked) {
         "assured",
         isUnchecked ? "The nearest matches on your list" : assuredTitle(answer),
         `${meaning} The best supported come first. A bar compares support, and is not a probability.${large}`,
-        rows(assured, WITH_BARS),
+        rows(assured, answer.answers),
       ),
     unassured.length &&
       section(
@@ -298,15 +314,17 @@ function precautionSection(precautions, { guided, bridged }) {
 }
 
 function rareSection(rare) {
-  const backed = rare.filter((each) => each.backed);
-  const unbacked = rare.filter((each) => !each.backed);
+  const marked = rare.filter((each) => each.must_not_miss);
+  const backed = rare.filter((each) => each.backed && !each.must_not_miss);
+  const unbacked = rare.filter((each) => !each.backed && !each.must_not_miss);
   return (
     rare.length &&
     section(
       "rare",
       RARE,
       "These are outside the set, but the records hold too few cases to rule them out." +
-        (backed.length ? " Those listed first have some support." : ""),
+        (backed.length ? ` Those listed ${marked.length ? "next" : "first"} have some support.` : ""),
+      marked.length && everyRow(marked),
       backed.length && rows(backed),
       folded("unbacked", "With little or no support", unbacked),
     )
@@ -315,13 +333,13 @@ function rareSection(rare) {
 
 // In the same parts as what is shown, so that a few supported ones are not lost among precautions.
 function hiddenSection(hidden, rare, answer) {
-  const part = (title, conditions, hasBars) =>
+  const part = (title, conditions, compared) =>
     conditions.length &&
     element(
       "section",
       {},
       element("h3", {}, `${title} (${number(conditions.length)})`),
-      rows(conditions, hasBars),
+      rows(conditions, compared),
     );
   const count = hidden.length + rare.length;
   return (
@@ -330,7 +348,7 @@ function hiddenSection(hidden, rare, answer) {
       "details",
       { id: "outside" },
       element("summary", {}, `Hidden by your list (${number(count)})`),
-      part(assuredTitle(answer), hidden.filter(isAssured), WITH_BARS),
+      part(assuredTitle(answer), hidden.filter(isAssured), answer.answers),
       part(UNASSURED, hidden.filter((each) => !each.precaution && !isAssured(each))),
       part(PRECAUTIONS, hidden.filter((each) => each.precaution)),
       part(RARE, [...rare].sort((a, b) => Boolean(b.backed) - Boolean(a.backed))),

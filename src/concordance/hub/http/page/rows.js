@@ -17,7 +17,7 @@ function reasons({ speak_for = [], speak_against = [] }) {
 
 // Support spans orders of magnitude, so a bar's length is the root of its share of the best.
 function bar({ assured_support: support }, strongest) {
-  if (!strongest) return null;
+  if (!strongest || !support) return null;
   const filled = element("span", { className: "bar" });
   filled.style.width = `${100 * Math.sqrt(support / strongest)}%`;
   const ariaLabel = `support ${Number(support.toPrecision(2))} of 1`;
@@ -25,13 +25,28 @@ function bar({ assured_support: support }, strongest) {
 }
 
 const row = (each, strongest) =>
-  element("li", {}, isolated(each.text), each.isMarked && mark(), bar(each, strongest), ...reasons(each));
+  element(
+    "li",
+    {},
+    isolated(each.text),
+    each.must_not_miss && element("span", { className: "short grave" }, "must not be missed"),
+    each.isMarked && mark(),
+    bar(each, strongest),
+    ...reasons(each),
+  );
+
+const strongestOf = (compared = []) => compared.reduce((most, e) => Math.max(most, e.assured_support), 0);
+
+export function everyRow(conditions, compared) {
+  const strongest = strongestOf(compared);
+  return element("ul", { className: "rows" }, ...conditions.map((each) => row(each, strongest)));
+}
 
 // A group stands where its strongest kind would.
 function lines(conditions, strongest, isOpen) {
   const groups = new Map();
   for (const each of conditions) {
-    const key = each.group ?? each;
+    const key = (!each.must_not_miss && each.group) || each;
     groups.set(key, [...(groups.get(key) ?? []), each]);
   }
   return [...groups.values()].map((kinds) => {
@@ -51,9 +66,10 @@ function lines(conditions, strongest, isOpen) {
 }
 
 // A list may hold thousands, so it is drawn a part at a time, and can be searched.
-export function rows(conditions, hasBars) {
+// Bars are drawn only beside some `compared` conditions, whose best fills one.
+export function rows(conditions, compared) {
   const list = element("ul", { className: "rows" });
-  const strongest = hasBars && conditions.reduce((most, e) => Math.max(most, e.assured_support), 0);
+  const strongest = strongestOf(compared);
   if (conditions.length <= FIRST_ROWS) {
     list.append(...lines(conditions, strongest));
     return list;
