@@ -17,6 +17,7 @@ from concordance.hub.http.asking import Asking
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.rule import Decision
+from concordance.reading.vocabulary import Vocabulary
 from concordance.wire.api import AskRequest
 from concordance.wire.channel import WITH_NODE
 from concordance.wire.cohorts import Cohort
@@ -54,7 +55,8 @@ def make_epoch(number=1, deadline_ms=20_000, slack=0):
         ),
         calibration=SimpleNamespace(catalogue=None),
         rule=EmptySets(),
-        vocabulary=None,
+        familiar=None,
+        vocabulary=Vocabulary(),
         earlier=(),
         assured_unit=1,
         missing=lambda replies: [n for n, each in zip(NAMES, replies, strict=True) if each is None],

@@ -38,7 +38,7 @@ def jobs_in(epoch):
         examined = Examining(TEXT, [None, CATALOGUE.texts[:9]][answer % 2], False).do(epoch)
         examined.read = epoch.panel.reading_of(TEXT)
         replies = (*open_question(dice, answer, 2).replies[:6], None)
-        yield Concluding(TEXT, examined, replies, [], answer % 3 == 0, answer % 5 == 0, "default")
+        yield Concluding(examined, replies, [], answer % 3 == 0, answer % 5 == 0, "default")
 
 
 @pytest.fixture(autouse=True)

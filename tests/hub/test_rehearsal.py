@@ -27,5 +27,5 @@ def test_asking_goes_on_until_a_slow_reply_is_explained(monkeypatch, waits_ms, n
     monkeypatch.setattr(rehearsal, "_quorum_ms", float)
     monkeypatch.setattr(rehearsal, "_patient", lambda panel, _: panel)
     fanout, panel = SimpleNamespace(ask=ask), SimpleNamespace(deadline_ms=4000)
-    cases = [SimpleNamespace(question="q", candidates=())] * 100
+    cases = [SimpleNamespace(as_read="q", candidates=())] * 100
     assert asyncio.run(rehearsal.needed_ms(fanout, panel, cases, [600], lambda: None)) == needed_ms

@@ -75,19 +75,28 @@ FindingsOption = Annotated[
         help="A finding as data, marked present, absent, relative or sought. Repeat it.",
     ),
 ]
+PhenopacketOption = Annotated[
+    Path | None,
+    typer.Option(metavar="FILE", help="A GA4GH Phenopacket. Only its findings are sent."),
+]
 
 
-def with_findings(question: str | None, options: list[str] | None) -> str | None:
-    """The whole question, given the values of a `FindingsOption`."""
+def with_findings(
+    question: str | None, options: list[str] | None, packet: Path | None = None
+) -> str | None:
+    """The whole question, given the values of a `FindingsOption` and a `PhenopacketOption`."""
     from msgspec import convert
 
+    from concordance.files.phenopackets import read_phenopacket
     from concordance.reading.findings import Finding, as_question
 
-    if not options:
+    if not (options or packet):
         return question
-    fields = (dict(zip(("mark", "text"), each.split(":", 1), strict=False)) for each in options)
+    own = read_phenopacket(packet).findings() if packet else []
+    parts = (each.split(":", 1) for each in options or ())
+    fields = [dict(zip(("mark", "text"), each, strict=False)) for each in parts]
     try:
-        return as_question(convert(list(fields), list[Finding]), question or "")
+        return as_question(own + convert(fields, list[Finding]), question or "")
     except ValueError:
         marks = "present, absent, relative or sought"
         raise typer.BadParameter(f'give --finding as in "absent:fever", with {marks}') from None

@@ -54,6 +54,7 @@ from concordance.client.racing import Failure, in_doubt, most_telling
 from concordance.client.transport import Request, decode
 from concordance.errors import ConcordanceError
 from concordance.reading.findings import as_question, findings_given, text_beside
+from concordance.reading.phenopackets import Phenopacket, with_packet
 from concordance.wire import api
 from concordance.wire.calls import new_question_id
 from concordance.wire.catalogue import CatalogueEdition, Condition
@@ -72,11 +73,14 @@ _PROGRESS_EVERY_S = 0.5
 _URGENT_REVISION_S = 1.0  # an order that takes trust away then names its hub's own
 _CALIBRATION_LIMIT_S = 7 * 86_400.0
 
+Packet = Mapping[str, object]
+
 
 class AskTerms(TypedDict, total=False):
     """Those of `ask` that don't decide the kind of its reply."""
 
     findings: Sequence[api.Finding]
+    phenopacket: Packet | None
     min_epoch: int
     trace: bool
     token: str | None
@@ -159,6 +163,7 @@ class AsyncClient:
         candidates: Candidates | None = None,
         *,
         findings: Sequence[api.Finding] = (),
+        phenopacket: Packet | None = None,
         min_epoch: int = 0,
         trace: bool = False,
         token: str | None = None,
@@ -172,6 +177,7 @@ class AsyncClient:
         """The set for one question.
 
         With `findings`, the hub reads no text, and only plug-ins read the `question`.
+        Of a `phenopacket`, which is its parsed JSON, only the findings are sent.
         In an open epoch, `candidates` only filters the set. Otherwise it is the list to choose
         from, and the epoch's default list stands in for it.
         `trace` adds every node's reply, and needs the admin token.
@@ -187,6 +193,7 @@ class AsyncClient:
         if token is None:
             token = self._admin_token if trace else self._any_token
         check_token(token or "")
+        findings = _with_packet(findings, phenopacket)
         body = _asking(question, findings) | {"candidates": listed, "trace": trace}
         body |= {} if on_behalf_of is None else {"on_behalf_of": on_behalf_of}
         body |= {"brief": True} if brief else {}
@@ -221,12 +228,14 @@ class AsyncClient:
         candidates: Candidates | None = None,
         *,
         findings: Sequence[api.Finding] = (),
+        phenopacket: Packet | None = None,
         token: str | None = None,
         on_behalf_of: str | None = None,
         service: str | None = None,
     ) -> api.Reasons:
         """Which of the question's findings speak for and against each condition of its set."""
         listed = candidates if candidates is None or isinstance(candidates, str) else [*candidates]
+        findings = _with_packet(findings, phenopacket)
         body = _asking(question, findings) | {"candidates": listed, "on_behalf_of": on_behalf_of}
         path = self._in(service, "/v1/reasons")
         request = Request("POST", path, self._token_or(token), reply=api.Reasons)
@@ -318,14 +327,16 @@ class AsyncClient:
         answer: str,
         *,
         findings: Sequence[api.Finding] = (),
+        phenopacket: Packet | None = None,
         token: str | None = None,
     ) -> api.Confirmed:
         """Says what the diagnosis turned out to be, or corrects that. It needs the exact question.
 
-        It returns once a majority of hubs have saved it. Give any `findings` and `token` that `ask`
-        was given.
+        It returns once a majority of hubs have saved it. Give any `findings`, `phenopacket` and
+        `token` that `ask` was given.
         """
         token = self._token_or(token)
+        findings = _with_packet(findings, phenopacket)
         question = as_question(findings, question) if findings else question
         try:
             return await self._confirm(api.ConfirmationRequest(answer_id, question, answer), token)
@@ -837,6 +848,13 @@ def _encode(body: object) -> bytes:
     except RecursionError:
         fault = "is nested too deeply"
     raise own_refusal("invalid_request", f"the request {fault}")
+
+
+def _with_packet(findings: Sequence[api.Finding], packet: Packet | None) -> Sequence[api.Finding]:
+    try:
+        return with_packet(findings, msgspec.convert(packet, Phenopacket | None)) or ()
+    except ValueError as error:
+        raise own_refusal("invalid_request", str(error)) from None
 
 
 def _asking(question: str, findings: Sequence[api.Finding]) -> dict[str, object]:

@@ -11,7 +11,14 @@ from queue import SimpleQueue
 from typing import Any, Concatenate, Literal, ParamSpec, Self, TypeVar, Unpack, overload
 
 from concordance.client import bulk
-from concordance.client.asynchronous import AskTerms, AsyncClient, Candidates, InEpoch, Question
+from concordance.client.asynchronous import (
+    AskTerms,
+    AsyncClient,
+    Candidates,
+    InEpoch,
+    Packet,
+    Question,
+)
 from concordance.client.errors import Unreachable
 from concordance.client.loop import ForkSafeLoop
 from concordance.client.profile import Profile, read_profile
@@ -165,6 +172,7 @@ class Client:
         candidates: Candidates | None = None,
         *,
         findings: Sequence[Finding] = (),
+        phenopacket: Packet | None = None,
         min_epoch: int = 0,
         trace: bool = False,
         token: str | None = None,
@@ -182,6 +190,7 @@ class Client:
                 question,
                 _reusable(candidates),
                 findings=findings,
+                phenopacket=phenopacket,
                 min_epoch=min_epoch,
                 trace=trace,
                 token=token,
@@ -200,6 +209,7 @@ class Client:
         candidates: Candidates | None = None,
         *,
         findings: Sequence[Finding] = (),
+        phenopacket: Packet | None = None,
         token: str | None = None,
         on_behalf_of: str | None = None,
         service: str | None = None,
@@ -211,6 +221,7 @@ class Client:
                 question,
                 listed,
                 findings=findings,
+                phenopacket=phenopacket,
                 token=token,
                 on_behalf_of=on_behalf_of,
                 service=service,

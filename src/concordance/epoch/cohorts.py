@@ -50,7 +50,7 @@ def cohorts_for(
     That is the one with the longest questions, unless another has over twice its cases.
     Under `fewest_words`, the cases are no fair sample.
     """
-    shapes = [shape_of(each.question, each.candidates) for each in cases]
+    shapes = [shape_of(each.as_read, each.candidates) for each in cases]
     forms = Counter(each.form for each in shapes).most_common()
     fewest, cohorts = min(fewest, forms[0][1]), list[Cohort]()
     for form, _ in forms:
@@ -163,7 +163,7 @@ def _of_bands(record: EpochRecord, calibration: Calibration) -> tuple[Cohort, ..
 
 
 def _shape(case: ScoredQuestion) -> Shape:
-    return shape_of(case.asked.question, case.asked.candidates)
+    return shape_of(case.asked.as_read, case.asked.candidates)
 
 
 def within(cohort: Cohort, calibration: Calibration) -> Calibration:
@@ -185,7 +185,7 @@ def whole_cases(
 ) -> set[int]:
     """Those whose whole replies a calibration keeps. Each cohort has its share, however few."""
     step, whole = cases_to_sample(len(cases), nodes).step, set[int]()
-    shapes = [shape_of(each.question, each.candidates) for each in cases]
+    shapes = [shape_of(each.as_read, each.candidates) for each in cases]
     for cohort in cohorts:
         own = [at for at, each in enumerate(shapes) if cohort.rests_on(each)]
         spread = own[:: min(step, len(own) // _FEWEST_WHOLE + 1)]

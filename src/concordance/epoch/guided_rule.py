@@ -120,13 +120,13 @@ class GuidedRule:
         self.for_ceilings = self.size - bare
 
     def _counted(self, case: CalibrationQuestion) -> int:
-        chance = int(self._scorer.chances(case.question, case.candidates)[case.answer])
+        chance = int(self._scorer.chances(case.as_read, case.candidates)[case.answer])
         return max(chance - self._margin, 0)
 
     def _mean_sizes(self, cases: Sequence[CalibrationQuestion]) -> tuple[float, float]:
         """Of the advice, and of what it would be with no ceilings."""
         some = cases[:: len(cases) // _SAMPLE + 1]
-        chances = (self._scorer.chances(each.question, each.candidates) for each in some)
+        chances = (self._scorer.chances(each.as_read, each.candidates) for each in some)
         sizes = [((e >= self._bars).sum(), (e >= self._bar).sum()) for e in chances]
         return fmean(each for each, _ in sizes), fmean(each for _, each in sizes)
 
@@ -166,7 +166,7 @@ class GuidedRule:
             choices = calibration.choices(asked := each.asked)
             places, levels = gather(each.replies, [choices])
             sure = places[self.lacking(levels[unmuted], whole_votes) <= 0].tolist()
-            advised = self.advice(asked.question, asked.candidates).kept
+            advised = self.advice(asked.as_read, asked.candidates).kept
             added.append(len(set(range(choices) if choices in sure else sure).difference(advised)))
         return round(self.size + fmean(added), 2)
 

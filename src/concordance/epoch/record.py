@@ -57,6 +57,12 @@ class CalibrationQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False
     id: str = ""
     source: str = ""  # whoever gave it, if that is known
     intake: str = ""
+    reworded: str = ""  # by its calibration's vocabulary, if that changes it
+
+    @property
+    def as_read(self) -> str:
+        """What is scored, and decides its cohort. `question` only tells which case it is."""
+        return self.reworded or self.question
 
 
 class ScoredQuestion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -164,6 +170,7 @@ class Calibration(msgspec.Struct, frozen=True, dict=True):
     # By which members' `levels` are lowered: see noise.py. Each is listed once for each scoring.
     noises: tuple[tuple[str, int], ...] = ()
     is_older: bool = False  # a release before 0.6.0 chose its cases: see hub/epochs/unproven.py
+    vocabulary: bytes = b""  # by which its cases and questions are read: see reading/vocabulary.py
 
     @property
     def scored_twice(self) -> set[str]:

@@ -399,7 +399,7 @@ class EpochRule(CohortRule):
         if self._others and not shared:
             checksums = (each.table.checksum for each in (self, *self._others))
             self.checksum = hashlib.sha256("".join(checksums).encode()).hexdigest()
-        shapes = (shape_of(e.asked.question, e.asked.candidates) for e in calibration.cutoff)
+        shapes = (shape_of(e.asked.as_read, e.asked.candidates) for e in calibration.cutoff)
         places = Counter(place_of(each, self.cohorts) for each in shapes)
         self._mean_choices = fmean(calibration.choices(each.asked) for each in calibration.cutoff)
         self.questions = [places[at] for at in range(len(self.cohorts))]  # the cases each takes
@@ -450,7 +450,7 @@ def _beyond_advice(guided: GuidedRule, block: SampleBlock) -> NDArray[np.float64
     weights = block.weights.copy()
     ends = [*block.starts[1:], len(weights)]
     for asked, start, end in zip(block.asked, block.starts, ends, strict=True):
-        advised = guided.advice(asked.question, asked.candidates).kept
+        advised = guided.advice(asked.as_read, asked.candidates).kept
         is_advised = np.isin(block.places[start:end], advised)
         weights[start:end][is_advised] = 0
         weights[end - 1] -= (len(advised) - is_advised.sum()) * block.share

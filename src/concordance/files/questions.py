@@ -4,7 +4,7 @@ import io
 import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 
 import msgspec
@@ -12,10 +12,12 @@ import msgspec
 from concordance.errors import ConcordanceError
 from concordance.files.catalogue import read_conditions
 from concordance.files.copies import originals
+from concordance.files.phenopackets import as_row, as_rows, files_at
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
 from concordance.reading.findings import Finding
 from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
+from concordance.reading.phenopackets import Phenopacket, with_packet
 from concordance.wire.api import (
     CASE_ID_PATTERN,
     DRAW_PATTERN,
@@ -53,7 +55,7 @@ class QuestionFile:
 
 
 class _Row(msgspec.Struct):
-    answer: str | int
+    answer: str | int | None = None
     question: str = ""
     candidates: list[str] | None = None
     group: str | int | None = None
@@ -63,6 +65,11 @@ class _Row(msgspec.Struct):
     given_by: str | None = None
     draw_mark: str | None = None
     findings: list[Finding] | None = None
+    phenopacket: Phenopacket | None = None
+
+    def __post_init__(self) -> None:
+        if self.answer is None and self.phenopacket is None:
+            raise ValueError("Object missing required field `answer`")
 
 
 class Unlabelled(msgspec.Struct):
@@ -72,13 +79,20 @@ class Unlabelled(msgspec.Struct):
     candidates: list[str] | None = None
     id: str | int | None = None
     findings: list[Finding] | None = None  # `read_unlabelled` moves them into `question`
+    phenopacket: Phenopacket | None = None  # likewise
 
 
 def read_unlabelled(path: Path) -> list[tuple[int, Unlabelled]]:
     """Every row, copies too, with its line. It is for the hubs to refuse a question."""
+    if not (rows := [each for file in files_at(path) for each in _unlabelled_in(file)]):
+        raise UnreadableFile(f"{path}: the file holds no questions")
+    return rows
+
+
+def _unlabelled_in(path: Path) -> list[tuple[int, Unlabelled]]:
     text = read_text(path)
     if is_json(path, text):
-        rows = list(json_objects(path, text, Unlabelled))
+        rows = list(json_objects(path, as_rows(text), Unlabelled, as_row))
     else:
         table = CsvRows(path, io.StringIO(text), [("question",)])
         table.check_distinct("question", "candidates", "id")
@@ -86,11 +100,10 @@ def read_unlabelled(path: Path) -> list[tuple[int, Unlabelled]]:
             (line, Unlabelled(named["question"], candidates, named.get("id", "").strip() or None))
             for line, named, candidates in _with_candidates(table)
         ]
-    if not rows:
-        raise UnreadableFile(f"{path}: the file holds no questions")
     for line, row in rows:
         try:
-            row.question, row.findings = _whole(tidied(row.question), row.findings), None
+            row.question = _whole(tidied(row.question), row)
+            row.findings = row.phenopacket = None
         except ValueError as error:
             raise error_at(path, line, error) from None
         row.candidates = [*map(str.strip, row.candidates or ())]
@@ -108,7 +121,7 @@ def read_questions(
     keeps_doubtful: bool = False,
     renamed: Callable[[str], str] = str,
 ) -> QuestionFile:
-    """Reads JSON Lines or CSV. Each row is a patient, unless it is a copy of another.
+    """Reads JSON Lines, CSV or a folder of Phenopackets. Each row is a patient, but for copies.
 
     With a catalogue, an answer is one of its ids or texts, and comes back as the text. Otherwise
     it is among the row's candidates or, if there are none, the default ones. None stands for a
@@ -118,29 +131,28 @@ def read_questions(
     With `keeps_doubtful`, only evident copies are left out.
     `renamed` gives an answer's name of today, or raises `ValueError`.
     """
-    text = read_text(path)
     defaults = (
         None if default_candidates is None else {_fold(each): each for each in default_candidates}
     )
     questions: list[LabelledQuestion] = []
     groups: dict[str, str] = {}
-    identifying: dict[int, str] = {}  # why hubs would refuse each of these lines
-    for line, row in (
-        json_objects(path, text, _Row) if is_json(path, text) else _csv_rows(path, text)
-    ):
+    identifying: dict[tuple[Path, int], str] = {}  # why hubs would refuse each of these lines
+    for file, line, row in _rows_at(path):
         try:
+            if row.phenopacket and row.answer is None:
+                row.answer = row.phenopacket.answer(partial(_is_in, catalogue))
             row.answer = renamed(str(row.answer).strip())
             question = _checked(row, defaults, catalogue, keeps_lacking, as_written)
         except ValueError as error:
-            raise error_at(path, line, error) from None
+            raise error_at(file, line, error) from None
         if question.group:  # "Rare" and "rare" are one group, spelt as it first was
             question.group = groups.setdefault(fold(question.group), question.group)
         if kinds := identifiers_in(question.question, question.candidates or ()):
-            identifying[line] = objection_to_identifiers("the case", kinds)
+            identifying[file, line] = objection_to_identifiers("the case", kinds)
         else:
             questions.append(question)
     if identifying and not skips_identifying:
-        raise _identifying_error(path, identifying)
+        raise _identifying_error(identifying)
     if not (questions or identifying):
         raise UnreadableFile(f"{path}: the file holds no questions")
     indices: dict[int, int] = {}
@@ -221,13 +233,26 @@ def check_new_file(path: Path) -> None:
         raise ConcordanceError(f"{path.parent}: no such folder")
 
 
-def _identifying_error(path: Path, causes: dict[int, str]) -> UnreadableFile:
+def _rows_at(path: Path) -> Iterator[tuple[Path, int, _Row]]:
+    for file in files_at(path):
+        if is_json(file, text := read_text(file)):
+            rows = json_objects(file, as_rows(text), _Row, as_row)
+        else:
+            rows = _csv_rows(file, text)
+        yield from ((file, line, row) for line, row in rows)
+
+
+def _is_in(catalogue: Catalogue | None, code: str) -> bool:
+    return catalogue is not None and catalogue.place_of(code) is not None
+
+
+def _identifying_error(causes: dict[tuple[Path, int], str]) -> UnreadableFile:
     first, *others = causes
     cause = causes[first]
     if others:
-        lines = ", ".join(map(str, others[:10]))
+        lines = ", ".join(str(line if file == first[0] else file) for file, line in others[:10])
         cause += f". Hubs would refuse {len(others):,} more, from lines {lines}"
-    return error_at(path, first, cause)
+    return error_at(*first, cause)
 
 
 def _checked(
@@ -237,7 +262,7 @@ def _checked(
     keeps_lacking: bool,
     as_written: bool,
 ) -> LabelledQuestion:
-    question, answer = _whole(row.question.strip(), row.findings), str(row.answer).strip()
+    question, answer = _whole(row.question.strip(), row), str(row.answer).strip()
     if not question or not answer:
         raise ValueError(f"the {'answer' if question else 'question'} is empty")
     if len(question) > MAX_QUESTION_CHARACTERS:
@@ -269,7 +294,8 @@ def _checked(
     return case
 
 
-def _whole(question: str, findings: list[Finding] | None) -> str:
+def _whole(question: str, row: _Row | Unlabelled) -> str:
+    findings = with_packet(row.findings, row.phenopacket)
     return whole_question(question, findings) if findings else question
 
 

@@ -72,11 +72,16 @@ def is_json(path: Path, text: str) -> bool:
     return format_suffix(path) in JSON_LINES_SUFFIXES or bool(re.match(r"\s*(\[\s*)?{", text))
 
 
-def json_objects(path: Path, text: str, kind: type[Row]) -> Iterator[tuple[int, Row]]:
+def json_objects(
+    path: Path,
+    text: str,
+    kind: type[Row],
+    reshaped: Callable[[dict[str, object]], dict[str, object]] = dict,
+) -> Iterator[tuple[int, Row]]:
     """Objects on lines of their own, or in one array. Their keys may be in any letter case."""
 
     def decode(line: str) -> Row:
-        fields = msgspec.json.decode(line, type=dict[str, object])
+        fields = reshaped(msgspec.json.decode(line, type=dict[str, object]))
         return msgspec.convert({as_name(name): value for name, value in fields.items()}, kind)
 
     if not re.match(r"\s*\[", text):

@@ -9,6 +9,9 @@ from msgspec.structs import force_setattr
 
 from concordance.reading.findings import Finding as Finding
 from concordance.reading.findings import as_question
+from concordance.reading.phenopackets import Phenopacket, with_packet
+from concordance.reading.vocabulary_terms import MOST_TERMS
+from concordance.reading.vocabulary_terms import Term as Term
 from concordance.wire.catalogue import MAX_CONDITIONS, Condition
 from concordance.wire.cohorts import Cohort
 
@@ -109,17 +112,20 @@ class Candidate(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
 
 class _Asks(Struct, omit_defaults=True):
-    """It has a `question`, `findings` or both. Once it is made, `question` stands for all that."""
+    """Once it is made, `question` stands for its `findings` and its `phenopacket` too."""
 
     def __post_init__(self: Any) -> None:
-        self.question = whole_question(self.question, self.findings)
+        self.question = whole_question(self.question, with_packet(self.findings, self.phenopacket))
         force_setattr(self, "findings", None)
+        force_setattr(self, "phenopacket", None)
 
 
 class _Answers(_Asks):
-    """It has that question's `answer` too."""
+    """It has that question's `answer` too, or a Phenopacket that names it."""
 
     def __post_init__(self: Any) -> None:
+        if self.phenopacket and not self.answer:
+            self.answer = self.phenopacket.answer()
         super().__post_init__()
         if not self.answer:
             raise ValueError("Object missing required field `answer`")
@@ -171,6 +177,7 @@ class AskRequest(_Asks, forbid_unknown_fields=True, omit_defaults=True):
     accept_unproven: bool = False
     # In place of `question`, or beside it. Only plug-ins then read the question.
     findings: Findings | None = None
+    phenopacket: Phenopacket | None = None  # it stands for its findings
 
 
 def _always_sent_false() -> bool:
@@ -308,6 +315,7 @@ class ConfirmationRequest(_Answers, forbid_unknown_fields=True):
     question: QuestionText = ""  # exactly as it was asked
     answer: CandidateText = ""  # needed. With a catalogue, it is a condition's id or text.
     findings: Findings | None = None  # exactly as they were given
+    phenopacket: Phenopacket | None = None  # likewise
 
 
 class Confirmed(Struct):
@@ -357,6 +365,7 @@ class LabelledQuestion(_Answers, omit_defaults=True):
     # From `node cases`. Its node scores no calibration if it has forgotten whom it then excluded.
     draw_mark: Annotated[str, Meta(pattern=DRAW_PATTERN)] | None = None
     findings: Findings | None = None  # as in an `AskRequest`
+    phenopacket: Phenopacket | None = None  # likewise. Its diagnosis stands in for `answer`.
 
 
 class StoredCase(Struct, omit_defaults=True):
@@ -457,6 +466,8 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     written_off: list[Name] = []
     # Alone: scores nothing, and serves that epoch's calibration again. 0 is the one before this.
     back_to: Annotated[int, Meta(ge=0, le=2**62)] | None = None
+    # The findings by which cases and questions are read. None: the stored ones. Empty: none.
+    vocabulary: Annotated[list[Term], Meta(max_length=MOST_TERMS)] | None = None
 
 
 GuideUse = Literal["off", "unused", "used"]  # "unused": it is on, but there is none that helps
@@ -541,6 +552,7 @@ class EpochSummary(Struct, kw_only=True):
     default_candidates: list[str]
     conditions: int = 0  # in the catalogue, which GET /v1/catalogue gives. 0: not an open epoch.
     catalogue_digest: str | None = None
+    vocabulary_digest: str | None = None  # of the findings by which it reads questions
     cap: float = 1.0  # the least chance that gets a whole vote
     ramp: tuple[int, ...] = ()  # the vote for each level, of 1,024. Any further level gets none.
     size_bound: float | None = None  # as in a CalibrationReport. Only a hub's status has it.

@@ -10,6 +10,7 @@ from concordance.cli.app import (
     FindingsOption,
     HeaderOption,
     JsonOption,
+    PhenopacketOption,
     ProfileOption,
     ServiceOption,
     UnprovenOption,
@@ -39,6 +40,7 @@ _LEADS_SHOWN = 20
 def ask(
     question: Annotated[str | None, typer.Argument()] = None,
     finding: FindingsOption = None,
+    phenopacket: PhenopacketOption = None,
     file: Annotated[
         Path | None,
         typer.Option(metavar="QUESTIONS", help="Ask all of these, and print a line of JSON each."),
@@ -74,7 +76,7 @@ def ask(
     from concordance.wire.api import Leads
     from concordance.wire.calls import new_question_id
 
-    question = with_findings(question, finding)
+    question = with_findings(question, finding, phenopacket)
     if question is None and file is None:
         raise typer.BadParameter("Missing argument QUESTION, or else --finding or --file")
     if file and (why or question is not None):

@@ -93,6 +93,16 @@ def calibrate(
     own_lists: Annotated[
         bool, typer.Option("--own-lists", help="Drop the stored catalogue or default list.")
     ] = False,
+    vocabulary: Annotated[
+        list[Path] | None,
+        typer.Option(
+            metavar="FILE",
+            help="Findings with their codes and synonyms: OBO, FHIR or CSV. Repeat it for more.",
+        ),
+    ] = None,
+    no_vocabulary: Annotated[
+        bool, typer.Option("--no-vocabulary", help="Drop the stored vocabulary.")
+    ] = False,
     evidence: Annotated[
         Literal["notes", "reference"] | None,
         typer.Option(help="What nodes search: patients' notes, or reference documents."),
@@ -160,10 +170,13 @@ def calibrate(
         read_questions,
         read_successors,
     )
+    from concordance.files.vocabularies import read_vocabulary
     from concordance.wire.api import LAST_MS, CalibrationRequest, ConfirmedRequest
 
     if file and add:
         raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
+    if vocabulary and no_vocabulary:
+        raise ConcordanceError("give --vocabulary or --no-vocabulary, but not both")
     if not confirmed and (since or until or newest or arrive_regardless):
         raise ConcordanceError("that option is for confirmed cases, so it needs --confirmed")
     period = ConfirmedRequest(
@@ -181,6 +194,7 @@ def calibrate(
         origins=read_origins(origins) if origins else {},
         no_splits=no_splits,
         own_lists=own_lists,
+        vocabulary=read_vocabulary(vocabulary or ()) if vocabulary or no_vocabulary else None,
         evidence=evidence,
         confirmed=period if confirmed else None,
         budget=budget,

@@ -4,7 +4,14 @@ from typing import Annotated
 
 import typer
 
-from concordance.cli.app import FindingsOption, JsonOption, ProfileOption, app, with_findings
+from concordance.cli.app import (
+    FindingsOption,
+    JsonOption,
+    PhenopacketOption,
+    ProfileOption,
+    app,
+    with_findings,
+)
 from concordance.cli.terminal import say, say_json, say_orders
 
 
@@ -16,6 +23,7 @@ def confirm(
         str | None, typer.Option(metavar="TEXT", help="The question, exactly as it was asked.")
     ] = None,
     finding: FindingsOption = None,
+    phenopacket: PhenopacketOption = None,
     erase: Annotated[
         bool, typer.Option("--erase", help="Erase the answer's confirmation, for good.")
     ] = False,
@@ -25,7 +33,7 @@ def confirm(
     """Tell the hubs what an answer's diagnosis turned out to be. Run it again to correct that."""
     from concordance.client.blocking import Client
 
-    question = with_findings(question, finding)
+    question = with_findings(question, finding, phenopacket)
     if (diagnosis is None, question is None) != (erase, erase):
         raise typer.BadParameter("give a DIAGNOSIS and --question, or else only --erase")
     with Client.from_profile(profile) as client:

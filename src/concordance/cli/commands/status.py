@@ -112,6 +112,8 @@ def _say_epoch(view: "Status") -> None:
         say("Restarted nodes count while they finish their replays, so sets are larger for now")
     if epoch.conditions:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
+    if epoch.vocabulary_digest:
+        say(f"Questions are read through the vocabulary {epoch.vocabulary_digest[:12]}")
     if epoch.guide != "off":
         floor = f"a floor of {epoch.floor:.0%}" if epoch.floor else "no floor"
         used = f"A guide chooses the sets, with {floor}"

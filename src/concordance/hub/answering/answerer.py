@@ -93,13 +93,13 @@ class Answerer:
         If it then has a `lack_of_proof`, the answer may leave the hub only as leads.
         """
         request, service = question.request, question.service
-        text, account = request.question, account_of(question.caller)
-        if text.isspace():
+        account = account_of(question.caller)
+        if request.question.isspace():
             raise HubRefusal("invalid_request", "the question is blank")
         for attempt in range(_MAX_ATTEMPTS):
             epoch = await self._epoch(request.min_epoch or 0, service)
             examined = await self._take(question, epoch)
-            choices = examined.choices
+            choices, text = examined.choices, examined.reworded
             if needs_proof := self._fence.is_needed(epoch.panel):
                 is_proven = await self._fence.passes(epoch.panel)
                 if self._epochs.current(0, service) is not epoch:
@@ -111,8 +111,8 @@ class Answerer:
             stay = self.admission.enter(account, time.monotonic(), *load, again=must_go)
             closed, bans = self._new_future(), self._links.bans
             examined.read = examined.read or epoch.panel.reading_of(text)
-            lists = choices.asked, request.candidates
-            crossing = Crossing(epoch, self._fanout, text, *lists) if epoch.earlier else None
+            given = request.question, choices.asked, request.candidates
+            crossing = Crossing(epoch, self._fanout, *given) if epoch.earlier else None
             outcome = await self._fanout.ask(
                 epoch.panel,
                 text,
@@ -230,7 +230,7 @@ class Answerer:
             raise _refusal(outcome, self._links)
         request, choices = question.request, examined.choices
         wanted = request.brief, request.details, question.service
-        job = Concluding(request.question, examined, outcome.counted, bridged, *wanted)
+        job = Concluding(examined, outcome.counted, bridged, *wanted)
         if request.trace:
             concluded = job.do(epoch, partial(_trace, epoch, choices, outcome, bridged))
         else:

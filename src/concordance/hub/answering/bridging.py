@@ -1,8 +1,8 @@
 """Widens a bridge's sets by the earlier rules that it serves. epoch/bridge.py says why.
 
-An earlier rule takes each member's reply to the question, if the scorer and the catalogue are the
-same. Otherwise the member is asked a second time, with the earlier ones. One that can't be is
-missing, and gets a whole vote. So that second asking bears only on size, and needs no quorum.
+An earlier rule takes each member's reply to the question, if the scorer, the catalogue and the
+vocabulary are the same. Otherwise the member is asked a second time, with the earlier ones. One
+that can't be is missing, and gets a whole vote. So that bears only on size, and needs no quorum.
 No replay checks an earlier scorer, so a second reply counts only beside a first.
 """
 
@@ -40,17 +40,17 @@ class Crossing:
         listed: list[str],
         given: Given | None,
     ) -> None:
-        """`given` is the caller's candidates, and `listed` what the bridge's nodes are asked."""
-        self._text = text
+        """`text` and `given` are the caller's, and `listed` what the bridge's nodes are asked."""
+        self._texts = texts = {e.epoch: e.epoch.vocabulary.reworded(text) for e in epoch.earlier}
         self._rules = [
             (each, its_list)
             for each in epoch.earlier
             if (its_list := _list_for(each.epoch, listed, given)) is not None
             # One that would have refused promises nothing, unless it stands in for another.
-            if not (lack_of_proof(each.epoch, text, its_list) and each.counts_anyone)
+            if not (lack_of_proof(each.epoch, texts[each.epoch], its_list) and each.counts_anyone)
         ]
-        panels = {each.rescored: its_list for each, its_list in self._rules if each.rescored}
-        self._asides = {each: fanout.ask_aside(each, text, panels[each]) for each in panels}
+        panels = {e.rescored: (texts[e.epoch], its) for e, its in self._rules if e.rescored}
+        self._asides = {each: fanout.ask_aside(each, *panels[each]) for each in panels}
 
     async def inputs(self, outcome: Outcome) -> list[BridgedInput]:
         """Nodes that have replied once get as long again for their second reply."""
@@ -68,8 +68,8 @@ class Crossing:
     def _input(self, earlier: EarlierRule, listed: list[str], silent: set[str]) -> BridgedInput:
         again = self._asides[earlier.rescored].replies() if earlier.rescored else {}
         replies = {name: reply for name, reply in again.items() if name not in silent}
-        cohort = earlier.epoch.rule.place_for(self._text, listed)
-        advice = earlier.epoch.rule.at(cohort).advice(self._text, listed)
+        cohort = earlier.epoch.rule.place_for(self._texts[earlier.epoch], listed)
+        advice = earlier.epoch.rule.at(cohort).advice(self._texts[earlier.epoch], listed)
         own_list = [] if earlier.heirs.are_the_same else listed
         return BridgedInput(earlier.epoch.record.number, replies, advice, cohort, own_list)
 

@@ -44,6 +44,7 @@ class Examined(Struct, array_like=True, tag=0, gc=False):
     choices: Choices
     lack_of_proof: str | None
     is_unusual: bool
+    reworded: str  # the question, as the epoch's vocabulary puts it
     read: Read | None = None  # a hub puts that off until admission, so that shedding is cheap
 
 
@@ -64,11 +65,12 @@ class Examining(Struct, array_like=True, tag=0, gc=False):
             raise
         if not self.is_rehearsal:
             refuse_identifiers(_ASKED, text, choices.unnumbered)
-        choices, lack_of_proof = within_proof(epoch, text, self.candidates, choices)
+        text = epoch.vocabulary.reworded(text)
+        choices, lack_of_proof = within_proof(epoch, text, self.candidates, choices, self.text)
         if cohort := epoch.rule.place_for(text, choices.asked):
             choices = choices._replace(cohort=cohort)
         is_unusual = epoch.familiar is not None and epoch.familiar.is_unusual(text)
-        return Examined(choices, lack_of_proof, is_unusual)
+        return Examined(choices, lack_of_proof, is_unusual, text)
 
 
 class Concluded(Struct, array_like=True, tag=1, gc=False):
@@ -90,7 +92,6 @@ class Concluded(Struct, array_like=True, tag=1, gc=False):
 class Concluding(Struct, array_like=True, tag=1, gc=False):
     """Applies the rule to the replies that count."""
 
-    text: str
     examined: Examined
     replies: tuple[bytes | None, ...]
     bridged: Sequence[BridgedInput]
@@ -106,7 +107,7 @@ class Concluding(Struct, array_like=True, tag=1, gc=False):
         assert read is not None
         rule, catalogue = epoch.rule.at(choices.cohort), epoch.calibration.catalogue
         findings = read.findings if epoch.panel.readers else None
-        advice = rule.advice(self.text, choices.asked, findings)
+        advice = rule.advice(self.examined.reworded, choices.asked, findings)
         own = decision = rule.decision(replies, epoch.panel.choices(choices.asked), advice)
         not_excluded = rule.not_excluded(replies, decision.kept, advice)
         if self.bridged:
@@ -130,7 +131,7 @@ class Concluding(Struct, array_like=True, tag=1, gc=False):
             whole_strata=listing.whole_strata,
             whole_catalogue=listing.whole_catalogue,
             guided=advice is not None,
-            reading=[*read.findings],
+            reading=epoch.vocabulary.annotated(read.findings),
             unread=[*read.unread],
             bridged=bool(self.bridged),
             suspended=epoch.summary.suspended,

@@ -39,7 +39,7 @@ def _result(job: Job, epoch: PreparedEpoch) -> Result | None:
     try:
         result = job.do(epoch)
         if isinstance(result, Examined):
-            result.read = epoch.panel.reading_of(job.text).with_packing()
+            result.read = epoch.panel.reading_of(result.reworded).with_packing()
     except Exception:
         return None
     return result

@@ -17,14 +17,18 @@ _WEIGHED_FOR_EACH_MORE = 10  # any more would swell the set, though it would sti
 
 
 def within_proof(
-    epoch: PreparedEpoch, question: str, given: Given | None, choices: Choices
+    epoch: PreparedEpoch, question: str, given: Given | None, choices: Choices, original: str = ""
 ) -> tuple[Choices, str | None]:
-    """The caller's `choices`, cut to what the cases prove, and any `lack_of_proof`."""
+    """The caller's `choices`, cut to what the cases prove, and any `lack_of_proof`.
+
+    If the epoch has reworded the question, a bridge needs the `original` too.
+    """
     if not given:
         return choices, lack_of_proof(epoch, question, choices.asked)
     choices, lack = _cut(epoch, question, given, choices)
     for each in () if lack else epoch.earlier:
-        its, its_lack = _cut_by_earlier(each.epoch, question, given)
+        its_question = each.epoch.vocabulary.reworded(original or question)
+        its, its_lack = _cut_by_earlier(each.epoch, its_question, given)
         if not its_lack and its != [*choices.unweighed]:
             return choices, (
                 f"the longest proven list has just changed, so one of {len(given)} candidates is "

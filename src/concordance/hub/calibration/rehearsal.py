@@ -36,7 +36,7 @@ async def needed_ms(
         patient, waits_ms, began_s = _patient(panel, repeats), [], time.monotonic()
         for case in random.sample(cases, min(_MOST, len(cases))):
             check()
-            outcome = await fanout.ask(patient, case.question, list(case.candidates))
+            outcome = await fanout.ask(patient, case.as_read, list(case.candidates))
             waits_ms.append(_quorum_ms(outcome))
             limit_s = _TO_DECIDE[1] if _has_outlier(waits_ms) else longest_s
             if len(waits_ms) >= fewest and time.monotonic() > began_s + limit_s:

@@ -101,7 +101,7 @@ async def _ask(
         if len(batch) == 1 and 0 < len(asked) < _FEWEST:  # a busy server would batch it with those
             await asyncio.wait(asked[-1:], timeout=max(_FIRST_SIZES) / rate_per_s)
         check()
-        asked += [fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in batch]
+        asked += [fanout.ask(panel, p.asked.as_read, list(p.asked.candidates)) for p in batch]
         gap_s = max(len(batch) / rate_per_s, _SHORTEST_GAP_S)
     return [await each for each in asked]
 

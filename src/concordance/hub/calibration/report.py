@@ -75,9 +75,9 @@ async def mean_size(
             _SAMPLE_WITH_MISSING if missing else len(calibration.cutoff)
         ):
             asked, replies = each.asked, each.without(missing).replies
-            if (own := rule.proven_for(asked.question, asked.candidates)) is None:
+            if (own := rule.proven_for(asked.as_read, asked.candidates)) is None:
                 continue
-            advice = own.advice(asked.question, asked.candidates)
+            advice = own.advice(asked.as_read, asked.candidates)
             with suppress(OverBudget):
                 yield len(own.decision(replies, calibration.choices(asked), advice).kept)
 

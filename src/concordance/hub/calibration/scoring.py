@@ -123,7 +123,7 @@ class Scoring:
         for pause_s in _WARMING_PAUSES_S if names else ():
             closed = asyncio.Future[Outcome]()
             self._fanout.ask(
-                self._panel, asked.question, [*asked.candidates], None, closed.set_result
+                self._panel, asked.as_read, [*asked.candidates], None, closed.set_result
             )
             outcome = await asyncio.shield(closed)
             at_work = outcome.named(NodeState.PENDING, NodeState.BUSY)

@@ -50,7 +50,7 @@ async def still_serves(
         -record.number, names, fingerprints, *terms, catalogue=catalogue, readers=record.readers
     )
     for case in cases[:_CASES]:
-        outcome = await fanout.ask(panel, case.question, list(case.candidates))
+        outcome = await fanout.ask(panel, case.as_read, list(case.candidates))
         if sum(each is not None for each in outcome.replies) >= needed:
             return True
     return False

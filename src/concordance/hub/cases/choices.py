@@ -241,7 +241,7 @@ def cases_of(
 ) -> list[tuple[str, str]]:
     """Each question's text, with that of its answer."""
     texts = catalogue.texts if catalogue else ()
-    return [(each.question, (each.candidates or texts)[each.answer]) for each in questions]
+    return [(each.as_read, (each.candidates or texts)[each.answer]) for each in questions]
 
 
 def _is_drawn(row: LabelledQuestion, stored_ids: set[str]) -> bool:

@@ -36,6 +36,7 @@ from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.reading.identifiers import identifiers_in
+from concordance.reading.vocabulary import compiled, vocabulary_in
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 
@@ -69,6 +70,7 @@ class CalibrationPlan(NamedTuple):
     leaving: frozenset[str] = frozenset()  # the detailed wordings, folded, that it wholly removes
     beside_extra: extras.Intakes = ()  # if any stored extra cases stay
     window_parts: int = 1  # as in the record
+    vocabulary: bytes = b""  # as in the calibration
 
     @property
     def cases(self) -> list[Case]:
@@ -77,7 +79,7 @@ class CalibrationPlan(NamedTuple):
 
     def with_cases(self, cases: Sequence[Case]) -> "CalibrationPlan":
         """The only way to give a plan its cases, so that the terms always follow from them."""
-        terms = terms_of(cases, self.alpha)
+        terms, cases = terms_of(cases, self.alpha), _reworded(cases, self.vocabulary)
         history = noted_in(self.history, cases)
         if asked_in(cases, "extra", "scored"):
             history = replace(history, beside_extra=self.beside_extra or extras.intakes_of(cases))
@@ -116,10 +118,10 @@ class CalibrationPlan(NamedTuple):
         scored = silenced(scored, self.silent)
         cutoff, extra = scored[: len(self.cutoff)], scored[len(self.cutoff) :]
         parts = tuple(cutoff), self.default_candidates, self.catalogue, tuple(extra)
-        return Calibration(*parts, history=self.history)
+        return Calibration(*parts, history=self.history, vocabulary=self.vocabulary)
 
     def are_those_of(self, stored: Calibration) -> bool:
-        """Whether the stored calibration has the same questions, list and catalogue."""
+        """Whether the stored calibration has the same questions, list, catalogue and vocabulary."""
 
         stored = with_ids(stored)
         was = stored.history
@@ -132,6 +134,7 @@ class CalibrationPlan(NamedTuple):
             == (stored.default_candidates, stored.catalogue)
             and Counter(self.cutoff) == Counter(each.asked for each in stored.cutoff)
             and history == was
+            and self.vocabulary == stored.vocabulary
             and not self.split
             and Counter(self.extra) == Counter(each.asked for each in stored.extra)
         )
@@ -141,7 +144,9 @@ def settings_in(read: Callable[[], CalibrationRequest]) -> CalibrationRequest:
     """The request without its bulk, which only `questions_for` reads. Given cases become []."""
     request = read()
     questions = request.questions and []
-    return replace(request, questions=questions, extra_questions=None, catalogue=None)
+    return replace(
+        request, questions=questions, extra_questions=None, catalogue=None, vocabulary=None
+    )
 
 
 def questions_for(
@@ -249,7 +254,8 @@ def questions_for(
     repeats -= given_drawn
     lacking = sum(each.fate in ("lacking", "broad") for each in cases)
     plan = CalibrationPlan([], [], default, catalogue, repeats, notes, lacking, history)
-    plan = plan._replace(alpha=alpha, beside_extra=beside).with_cases(cases)
+    vocabulary = stored.vocabulary if request.vocabulary is None else compiled(request.vocabulary)
+    plan = plan._replace(alpha=alpha, beside_extra=beside, vocabulary=vocabulary).with_cases(cases)
 
     new = [each.asked for each in given if not (catalogue and each.asked.candidates)]
     objection = _objection_to(catalogue, new, plan.cutoff, plan.extra)
@@ -287,6 +293,19 @@ def questions_for(
         leaving=frozenset(filter(is_detailed, leaving)),
         unknown_ids=frozenset(e.lasting_id or "" for e in rows) - {"", *(e.asked.id for e in now)},
     )
+
+
+def _reworded(cases: Sequence[Case], stored: bytes) -> list[Case]:
+    """Each from its own words, whatever an earlier vocabulary made of them."""
+    vocabulary = vocabulary_in(stored)
+
+    def reworded(case: Case) -> Case:
+        asked = case.asked
+        new = vocabulary.reworded(asked.question) if case.fate == "scored" else ""
+        new = "" if new == asked.question else new
+        return case if new == asked.reworded else case._replace(asked=replace(asked, reworded=new))
+
+    return list(map(reworded, cases))
 
 
 def _needs_no_drawn(filed: Sequence[Case], *, is_open: bool, alpha: float) -> bool:

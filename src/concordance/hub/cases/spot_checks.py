@@ -20,6 +20,7 @@ from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.guide.shown import ShownCases
 from concordance.hub.nodes.callers import SPOT_CHECK
 from concordance.hub.refusal import HubRefusal
+from concordance.reading.vocabulary import vocabulary_in
 from concordance.wire.api import AskRequest, LabelledQuestion
 from concordance.wire.cohorts import place_of
 
@@ -128,10 +129,11 @@ def unseen(
     split = {text for text, ms in calibration.history.split_ms if ms > written_ms}
     scored = calibration.cutoff + calibration.extra
     cohorts, default = cohorts_of(record, calibration), calibration.default_candidates
+    vocabulary = vocabulary_in(calibration.vocabulary)
 
     def has_cohort(case: LabelledQuestion) -> bool:
         listed = () if calibration.catalogue else case.candidates or default
-        return place_of(shape_of(case.question, listed), cohorts) is not None
+        return place_of(shape_of(vocabulary.reworded(case.question), listed), cohorts) is not None
 
     askable = list(filter(has_cohort, _askable(questions, calibration)))
     askable = [each for each in askable if not (calibration.catalogue and each.answer in split)]

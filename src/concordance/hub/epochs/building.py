@@ -48,7 +48,7 @@ class Builder:
     def _words(self) -> tuple[FamiliarWords, Numbering | None]:
         asked = [each.asked for each in self._calibration.cutoff]
         numbering = None if self._calibration.catalogue else Numbering(e.candidates for e in asked)
-        return FamiliarWords([each.question for each in asked]), numbering
+        return FamiliarWords([each.as_read for each in asked]), numbering
 
 
 def key_of(record: EpochRecord) -> str:

@@ -103,6 +103,7 @@ def _choices(epoch: Epoch) -> dict[str, object]:
         "use of a guide": record.guide != "off" or None,
         "waiver of the floor": record.waives_floor or None,
         "catalogue": calibration.catalogue,
+        "vocabulary": calibration.vocabulary or None,
         "default list": calibration.default_candidates or None,
         "period of confirmed cases": (
             (period.since_ms, period.until_ms) if period and period.until_ms else None

@@ -24,6 +24,7 @@ from concordance.hub.nodes.patience import Patience
 from concordance.merge.limits import slack_of
 from concordance.merge.votes import CERTAIN, support_of
 from concordance.reading.identifiers import identifiers_in
+from concordance.reading.vocabulary import digest_of, vocabulary_in
 from concordance.wire.api import (
     MAX_CANDIDATES,
     EpochDetail,
@@ -53,6 +54,7 @@ class PreparedEpoch:
         self.calibration = calibration
         self._conditions = calibration.catalogue.as_given if calibration.catalogue else ()
         self.rule = rule
+        self.vocabulary = vocabulary_in(calibration.vocabulary)
         self.earlier = _earlier_rules(record, calibration, earlier)
         self.familiar = familiar  # only an epoch that serves needs one
         self.summary = summarise(record, calibration, rule.cohorts)
@@ -141,7 +143,7 @@ class EarlierRule(NamedTuple):
     """An epoch that a bridge also serves, and where its members' replies come from."""
 
     epoch: PreparedEpoch
-    seats: list[int | None]  # by its own seat: the bridge's, if it has that scorer and catalogue
+    seats: list[int | None]  # by its own seat: the bridge's, if it scores that just as it did
     rescored: Panel | None  # the members that must be asked again, on their earlier scorers
     heirs: Heirs
 
@@ -166,10 +168,11 @@ def _earlier_rules(
     reach = max((each.rule.reach for each in earlier), default=0)
     for bridged, epoch in zip(record.bridged, earlier, strict=False):
         heirs = Heirs(epoch.calibration, calibration)
-        seats = {e: seat for seat, e in enumerate(record.members)} if heirs.are_the_same else {}
+        asks_alike = heirs.are_the_same and epoch.calibration.vocabulary == calibration.vocabulary
+        seats = {e: seat for seat, e in enumerate(record.members)} if asks_alike else {}
         members, sound = epoch.record.members, staying.difference(bridged.changed)
         rescored = tuple(e for e in members if e.fingerprint and e.name in sound and e not in seats)
-        key = rescored, epoch.panel.catalogue
+        key = rescored, epoch.panel.catalogue, epoch.vocabulary.digest
         if rescored and key not in panels:  # as a replay, which needs no fence and no quorum
             scorers = [e.name for e in rescored], [e.fingerprint for e in rescored]
             terms = -bridged.number, *scorers, len(rescored), record.deadline_ms
@@ -237,6 +240,7 @@ def summarise(
         default_candidates=list(calibration.default_candidates),
         conditions=len(catalogue or ()),
         catalogue_digest=catalogue.digest.hex() if catalogue else None,
+        vocabulary_digest=digest_of(calibration.vocabulary),
         cohorts=cohorts,
         fewest_words=fewest_words if fewest_words > 1 else 0,
         unproven=why_unproven(record, calibration),

@@ -239,7 +239,7 @@ def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guid
 
     def built_from(some: list[CalibrationQuestion]) -> Built | None:
         teaching = [
-            (packed(read_question(e.question).findings), e.answer) for e in some[:_MOST_LEARNT_FROM]
+            (packed(read_question(e.as_read).findings), e.answer) for e in some[:_MOST_LEARNT_FROM]
         ]
         # Confirmed cases will replace the teachers of one that waits, so it must hold none of them.
         return build(tables, catalogue, teaching, outline.budget, may_recall=lesson.has_secrets)

@@ -32,13 +32,13 @@ Caught = Mapping[str, tuple[Catch, ...]]  # by member
 
 def name_of_case(case: CalibrationQuestion) -> bytes:
     """Too short to tell what a removed case said. A clash costs only one more replay."""
-    return hashlib.sha256(msgspec.msgpack.encode((case.question, case.candidates))).digest()[:4]
+    return hashlib.sha256(msgspec.msgpack.encode((case.as_read, case.candidates))).digest()[:4]
 
 
 def name_of_row(fingerprint: str, seat: int, cases: Sequence[ScoredQuestion]) -> bytes:
     """It stays the same when other members are scored again, join or leave."""
     row = [each.replies[seat] if each.replies else each.levels[seat] for each in cases]
-    texts = [each.asked.question for each in cases if each.replies]
+    texts = [each.asked.as_read for each in cases if each.replies]
     return hashlib.sha256(msgspec.msgpack.encode((fingerprint, texts, row))).digest()[:_ROW_BYTES]
 
 

@@ -516,7 +516,7 @@ class DriftCheck:
             readers=subject.record.readers,
         )
         outcomes = await asyncio.gather(
-            *(self._fanout.ask(panel, p.asked.question, list(p.asked.candidates)) for p in probes)
+            *(self._fanout.ask(panel, p.asked.as_read, list(p.asked.candidates)) for p in probes)
         )
         return [outcome.replies[0] for outcome in outcomes]
 

@@ -29,7 +29,7 @@ Take = Callable[[int, int, Sequence[bytes | None]], None]
 
 def size_of(case: CalibrationQuestion) -> int:
     """About the bytes that it takes to send. Its findings take as many as its text."""
-    return len(_encode((case.question, case.question, case.candidates))) + _BESIDE_A_CASE_BYTES
+    return len(_encode((case.as_read, case.as_read, case.candidates))) + _BESIDE_A_CASE_BYTES
 
 
 def most_at_once(sizes: Sequence[int]) -> int:
@@ -72,7 +72,7 @@ class Errands:
         channel.send_now(batch)
 
     def _question(self, id: int, case: CalibrationQuestion) -> Question:
-        text, findings = self._worded(case.question)
+        text, findings = self._worded(case.as_read)
         return Question(id, text, [*case.candidates], findings=findings)
 
     def _hear(self, name: str, messages: list[FromNode]) -> None:

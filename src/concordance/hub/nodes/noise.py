@@ -100,7 +100,7 @@ def hardest(cases: Sequence[ScoredQuestion], ramp: Ramp, steps: Steps, budget: i
     levels = levels_for_answers(cases)
     totals = np.sort(votes(levels, ramp, steps), axis=0)[budget:].sum(axis=0)
     order = np.lexsort((-np.median(levels, axis=0), totals))
-    return {cases[at].asked.question for at in order[: int(_HARD_SHARE * len(cases))]}
+    return {cases[at].asked.as_read for at in order[: int(_HARD_SHARE * len(cases))]}
 
 
 class _Replay(NamedTuple):

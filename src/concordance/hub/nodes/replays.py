@@ -120,7 +120,7 @@ class Replayed:
             return [], []
         main, mixed = self.record.cohorts[0], sorted(self._named, key=itemgetter(0))
         whole = (each for _, each in mixed if each.replies)
-        own = (e for e in whole if main.rests_on(shape_of(e.asked.question, e.asked.candidates)))
+        own = (e for e in whole if main.rests_on(shape_of(e.asked.as_read, e.asked.candidates)))
         first = list(islice(own, wanted))
         return (first[:SCREEN], first[SCREEN:]) if len(first) == wanted else ([], [])
 
@@ -189,7 +189,7 @@ class Replayed:
             level = probe.levels[seat] - (standing.watch.noise if standing.watch else 0)
             recorded = with_answer_at(level, reply, probe.asked)
         if watch := standing.watch:
-            watch.note(reply, recorded, probe, probe.asked.question in self._hard)
+            watch.note(reply, recorded, probe, probe.asked.as_read in self._hard)
             return watch.has_changed, reply == recorded
         if differs(reply, recorded, probe.asked):
             return True, False

@@ -116,7 +116,7 @@ class EpochReader:
 def replies_of(seat: int, calibration: Calibration) -> _Said:
     """Several cases may have one text. A whole reply then stands for them all."""
     cases = sorted(calibration.cutoff + calibration.extra, key=lambda each: bool(each.replies))
-    return {(as_text(e.asked.question), e.asked.candidates): _reply(e, seat) for e in cases}
+    return {(as_text(e.asked.as_read), e.asked.candidates): _reply(e, seat) for e in cases}
 
 
 def _reply(case: ScoredQuestion, seat: int) -> bytes | None:

@@ -30,7 +30,7 @@ class KnownQuestions:
             if len(scores.calibration) or scores.catalogue not in self.studied:
                 self.studied[scores.catalogue] = scores.calibration
             for each in (each for part in scores.parts.values() for each in part):
-                text = as_text(each.asked.question)  # as a node is given it
+                text = as_text(each.asked.as_read)  # as a node is given it
                 self._recorded[scores.catalogue, text, each.asked.candidates] = each
         folders = [*sorted(workload.glob(f"{SERVICES}/*")), workload]
         paths = [folder / f"{part}.jsonl" for folder in folders for part in PARTS]

@@ -1,0 +1,108 @@
+"""Vocabularies of findings in OBO, FHIR and CSV."""
+
+import gzip
+import json
+
+import pytest
+
+from concordance.files.streams import UnreadableFile
+from concordance.files.vocabularies import read_vocabulary
+from concordance.reading.findings import Finding
+from concordance.reading.vocabulary import Vocabulary, compiled
+
+OBO = """format-version: 1.2
+
+[Term]
+id: XO:0000001
+name: Atrial fibrillation
+alt_id: XO:0000011
+synonym: "Quivering atria" EXACT []
+synonym: "Irregular atria" RELATED []
+synonym: "Heart trouble" BROAD []
+
+[Term]
+id: XO:0000002
+name: obsolete Auricular fibrillation
+is_obsolete: true
+replaced_by: XO:0000001
+
+[Term]
+id: XO:0000003
+name: Cerebral palsy
+synonym: "CP" EXACT []
+
+[Typedef]
+id: part_of
+name: part of
+"""
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(**texts):
+        paths = [tmp_path / name.replace("_", ".") for name in texts]
+        for path, text in zip(paths, texts.values(), strict=True):
+            data = text.encode("utf-8-sig").replace(b"\n", b"\r\n")
+            path.write_bytes(gzip.compress(data) if path.suffix == ".gz" else data)
+        return Vocabulary(compiled(read_vocabulary(paths)))
+
+    return read
+
+
+@pytest.mark.parametrize("name", ["terms_obo", "terms_OBO_gz", "terms_txt"])
+def test_obo_gives_codes_old_and_new_and_all_but_broad_synonyms(read, name):
+    vocabulary = read(**{name: OBO})
+    for text in "XO:0000001", "XO:0000011", "XO:0000002", "quivering atria", "irregular atria":
+        assert vocabulary.reworded(text) == "Atrial fibrillation"
+    assert vocabulary.reworded("heart trouble") == "heart trouble"
+
+
+def test_usual_short_forms_join_a_vocabulary_that_has_their_meanings(read):
+    vocabulary = read(terms_obo=OBO)
+    assert vocabulary.reworded("AF, DVT, CP") == "Atrial fibrillation, DVT, CP"
+    (doubted,) = vocabulary.annotated([Finding("CP on exertion")])
+    assert {"Chest pain", "Cerebral palsy"} <= {*doubted.may_mean}
+
+
+def test_a_table_settles_a_short_form_and_adds_translations(read):
+    table = (
+        "Code;Name;Short forms;Translation (de)\n;Chest pain;CP;\nXO:0000001;FA;;Vorhofflimmern|VHF"
+    )
+    vocabulary = read(terms_obo=OBO, own_csv=table)
+    assert (
+        vocabulary.reworded("CP; VHF; FA") == "Chest pain; Atrial fibrillation; Atrial fibrillation"
+    )
+
+
+CONCEPT = {"code": "386661006", "display": "Fever", "designation": [{"value": "Fieber"}]}
+SNOMED = "http://snomed.info/sct"
+
+
+@pytest.mark.parametrize(
+    "resource",
+    [
+        {"resourceType": "CodeSystem", "url": SNOMED, "concept": [CONCEPT]},
+        {"resourceType": "ValueSet", "expansion": {"contains": [CONCEPT | {"system": SNOMED}]}},
+    ],
+)
+def test_fhir_gives_designations_and_each_spelling_of_a_code(read, resource):
+    vocabulary = read(terms_json=json.dumps(resource))
+    assert vocabulary.reworded("Fieber, 386661006, SNOMED:386661006") == "Fever, Fever, Fever"
+    given = [Finding(code=f"{SNOMED}|386661006"), Finding(code="LOINC:386661006")]
+    assert [each.understood for each in vocabulary.annotated(given)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "cause"),
+    [
+        ("a_obo", "[Term]\nid: XO:1\nsynonym: unquoted\n", "this is not OBO"),
+        ("a_obo", "format-version: 1.2\n", "holds no findings"),
+        ("a_csv", "name,colour\nFever,red\n", "line 1: it needs a column"),
+        ("a_csv", "name,code\n,R50\n", "line 2: the row has no name"),
+        ("a_csv", "name,synonyms\nFever,???\n", "'Fever' needs a letter"),
+        ("a_json", '{"resourceType": "Patient"}', "neither a ValueSet nor a CodeSystem"),
+    ],
+)
+def test_a_file_that_is_no_vocabulary_says_why(read, name, text, cause):
+    with pytest.raises(UnreadableFile, match=cause):
+        read(**{name: text})
