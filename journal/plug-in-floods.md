@@ -97,3 +97,20 @@ probably the calibration's, with fewer new candidates, so several of the flood's
 running job's. Four runs then gave 298 to 300, and the greedy token 59 to 69, where it had 74 to 118.
 
 With one thread, one run of twelve gave 283, under its limit of 285, beside a test of 40 nodes. This change doesn't bear on that, and its cause is not known.
+
+## A host that slows as the flood begins
+
+A full run gave the light token 191 answers and the greedy one 4. Neither 14 cores, nor two busy loops on each core, nor pauses of the sender, the hubs or the nodes gave that pair:
+a pause of 10 s gave 26 and 7, and one of 3 s gave 231 and 107. **A scorer that becomes three or four times slower at the flood's start did.** That run's cause was not traced, so this is a match and no proof.
+
+A trace of each call showed up to seven costly ones running together, for 6 s each. Whether to run one at a time was judged by the last 15 costly calls, which were from before the slowdown, against
+light calls from after it. So the worse things were, the less costly a new list looked. A node now also goes by what the running call has computed so far, and by the last call if that was above the mean.
+It also follows every costly call that runs, where it followed only the last to begin.
+
+| Times slower | Light token's answers of 300, before | After |
+|---|---|---|
+| 1 | 299 or 300, in nine runs | 300 |
+| 3 | 234 | 293 |
+| 4 | 105 | 179, with one costly call at a time |
+
+Each other cell is one run, on eight cores that other work shared. At four times, the light token alone takes about half of a core.

@@ -34,9 +34,11 @@ class Node:
         self.workers, self.release = Workers(config), threading.Event()
         # As the real one is, once the running calls have computed for long.
         self.workers._turnstile = SimpleNamespace(
-            room=None, passing=nullcontext, is_computing=lambda: self.is_computing
+            room=None,
+            passing=nullcontext,
+            longest_computing_s=lambda: self.is_computing * self.computed_s,
         )
-        self.is_computing = computes
+        self.is_computing, self.computed_s = computes, 0.001
         self.names, self.known = map(str, itertools.count()), set()
 
     def score(self, question, candidates):
@@ -94,6 +96,26 @@ def test_only_a_plug_in_that_computes_gets_new_lists_one_at_a_time(
         running = len(node.workers._running)
         await node.finish()
         assert running == at_once
+
+    asyncio.run(run())
+
+
+def test_a_plug_in_that_has_slowed_gets_no_new_list_while_one_computes_for_long(monkeypatch):
+    async def run():
+        node = Node(monkeypatch, concurrency=32)
+        node.candidate_s = 0.0002
+        await node.ask("first", node.new(50))
+        await node.ask("light", node.new(3))
+        node.submit("held", node.new(50))
+        await until(lambda: "held" in node.begun)
+        node.now_s, node.computed_s = node.now_s + 0.1, 0.1
+        for hub in range(5):
+            node.submit("held", node.new(50), hub)
+        node.answered.clear()
+        await node.ask("light", node.new(3))
+        running = len(node.workers._running)
+        await node.finish()
+        assert running == 1
 
     asyncio.run(run())
 

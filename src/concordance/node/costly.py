@@ -5,7 +5,8 @@ So the plug-in gets one at a time. Other jobs then go first, for as long as that
 many callers and hubs have costly ones waiting.
 
 That takes away its concurrency and batches, so it holds only while it is of use: new candidates
-are measured to take much more processor time, and some share has lately asked without them.
+are measured to take much more processor time, and some share has lately asked without them. A
+running call is measured too, since earlier ones say little once the scorer or its host has slowed.
 """
 
 import statistics
@@ -44,20 +45,20 @@ class _Lately(OrderedDict[Hashable, float]):
 class CostlyJobs:
     """Chooses the next job of a queue. It is for one thread at a time."""
 
-    def __init__(self, is_computing: Callable[[], bool]) -> None:
-        self._is_computing = is_computing  # whether any running call is
+    def __init__(self, computing_s: Callable[[], float]) -> None:
+        self._computing_s = computing_s  # as `Turnstile.longest_computing_s`
         self._costly_s = deque[float](maxlen=_CALLS_KEPT)  # processor time, for each new candidate
         self._usual_s = deque[float](maxlen=_CALLS_KEPT)  # and of whole calls with no costly job
         self._costly_shares, self._light_shares = _Lately(), _Lately()
         self._familiar = Familiar()
-        self._running: Job | None = None  # the last to begin
-        self._new = 0  # its new candidates
+        self._running: list[Job] = []
+        self._new = 0  # the new candidates of the last to begin
         self._began_s = self._took_s = 0.0
 
     @property
     def has_one_running(self) -> bool:
         """If so, others may get to begin before it ends."""
-        return self._running is not None
+        return bool(self._running)
 
     def weigh(self, job: Job) -> None:
         """Counts its new candidates, before it is queued."""
@@ -82,13 +83,15 @@ class CostlyJobs:
             return job.time_left_s() > 0
         needed_s = min(self._took_s, _MOST_NEEDED_S) if self._has_just_ended() else 0
         if has_time := job.time_left_s() > needed_s:
-            self._running, self._new, self._began_s = job, job.new, time.monotonic()
+            self._running.append(job)
+            self._new, self._began_s = job.new, time.monotonic()
         return has_time
 
     def end(self, jobs: Sequence[Job]) -> None:
         """Their call is over."""
-        if any(job is self._running for job in jobs):
-            self._running, self._took_s = None, time.monotonic() - self._began_s
+        if any(job.new > _FEW_NEW for job in jobs):
+            self._running = [each for each in self._running if not any(each is j for j in jobs)]
+            self._took_s = time.monotonic() - self._began_s
 
     def note_scored(self, jobs: Sequence[Job], took_s: float, computed_s: float) -> None:
         """Their call succeeded, and had the processor for `computed_s`."""
@@ -100,17 +103,19 @@ class CostlyJobs:
         self._familiar.note(each for job in jobs if job.new for each in job.candidates)
 
     def _holds_back(self) -> bool:
-        if not (self._running and self._running.time_left_s() > -_HUNG_S and self._is_of_use()):
+        if not (self._running and self._running[-1].time_left_s() > -_HUNG_S):
             return False
-        return time.monotonic() < self._began_s + _GRACE_S or self._is_computing()
+        computing_s = self._computing_s()
+        may_compute = computing_s > 0 or time.monotonic() < self._began_s + _GRACE_S
+        return may_compute and self._is_of_use(computing_s)
 
-    def _is_of_use(self) -> bool:
+    def _is_of_use(self, computing_s: float = 0) -> bool:
         self._light_shares.forget_old()
-        if not (self._light_shares and self._costly_s):
+        if not self._light_shares:
             return False
+        each_s = max(statistics.fmean(self._costly_s), self._costly_s[-1]) if self._costly_s else 0
         usual_s = statistics.median(self._usual_s or [0.0])
-        costly_s = self._new * statistics.fmean(self._costly_s)
-        return costly_s > _TIMES_USUAL * usual_s + _LEAST_EXTRA_S
+        return max(self._new * each_s, computing_s) > _TIMES_USUAL * usual_s + _LEAST_EXTRA_S
 
     def _has_just_ended(self) -> bool:
         return time.monotonic() < self._began_s + 2 * self._took_s and self._is_of_use()

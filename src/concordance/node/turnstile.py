@@ -77,10 +77,13 @@ class Turnstile:
             return len(inside) + (not any(at_work))
         return len(self._inside) + 1 if self._is_holding or self.width else None
 
-    def is_computing(self) -> bool:
-        """Whether any running call does more than wait."""
+    def longest_computing_s(self) -> float:
+        """The most processor time of any running call that does more than wait, or else 0."""
         now_s, latest = time.monotonic(), list(self._inside)[-_CALLS_WATCHED:]
-        return any(e.computed_s() > COMPUTING_SHARE * (now_s - e.started_s) for e in latest)
+        times_s = ((each.computed_s(), now_s - each.started_s) for each in latest)
+        return max(
+            (own_s for own_s, all_s in times_s if own_s > COMPUTING_SHARE * all_s), default=0
+        )
 
     @contextmanager
     def passing(self, time_left_s: float) -> Iterator[None]:

@@ -87,7 +87,7 @@ class Workers:
         self._times = CallTimes()
         self._preparer = Preparer(self._enqueue)
         self._turnstile = Turnstile()
-        self._costly = CostlyJobs(lambda: self._turnstile.is_computing())
+        self._costly = CostlyJobs(lambda: self._turnstile.longest_computing_s())
         self._dispatch_is_due = False
         self._all_done = asyncio.Event()
         self._all_done.set()
