@@ -12,12 +12,34 @@ from tests.clusters import calibrate, eventually, labelled
 from tests.end_to_end.switchable import switch
 
 SILENCES = ("dead", "paused", "raise", "nan", "negative")
+_MOST_TRIES = 5
 
 
 def sets_from(cluster, hub, count=20):
     with Client(Profile([cluster.urls[hub]], cluster.token)) as client:
         answers = [client.ask(each.question, each.candidates) for each in labelled(cluster)[:count]]
     return [(answer.epoch, answer.answers, answer.missing) for answer in answers]
+
+
+def whole_sets_from(cluster, hub, count=20):
+    """The sets with every node's reply, since only the same replies need give the same set.
+
+    The hub must count every node before it is asked. It may still pass over one that is 10 ms late.
+    """
+    assert {each.name: each.missing for each in cluster.status(hub).nodes if each.missing} == {}
+    with Client(Profile([cluster.urls[hub]], cluster.token)) as client:
+        return [_whole_set(client, each) for each in labelled(cluster)[:count]]
+
+
+def _whole_set(client, case):
+    tries = [client.ask(case.question, case.candidates)]
+    while (whole := tries[-1]).missing:
+        assert len(tries) < _MOST_TRIES, [each.missing for each in tries]
+        tries.append(client.ask(case.question, case.candidates))
+    for each in tries:
+        assert each.epoch == whole.epoch
+        assert {kept.text for kept in each.answers} >= {kept.text for kept in whole.answers}
+    return whole.epoch, whole.answers, whole.missing
 
 
 def the_budget_is_answered_and_one_more_is_refused(cluster, silence):
@@ -41,20 +63,20 @@ def the_budget_is_answered_and_one_more_is_refused(cluster, silence):
 
 def hubs_may_die(cluster):
     first = cluster.status("hub-0").epoch.number
-    before = sets_from(cluster, "hub-0")
+    before = whole_sets_from(cluster, "hub-0")
     cluster.kill("hub-0")
-    assert sets_from(cluster, "hub-1") == sets_from(cluster, "hub-2") == before
+    assert whole_sets_from(cluster, "hub-1") == whole_sets_from(cluster, "hub-2") == before
 
     report = calibrate(cluster)
     assert report.outcome == "acknowledged"
     assert report.epoch > first
-    served, status = sets_from(cluster, "hub-1"), cluster.status("hub-1")
+    served, status = whole_sets_from(cluster, "hub-1"), cluster.status("hub-1")
     assert {epoch for epoch, _, _ in served} == {report.epoch}
 
     cluster.kill(*cluster.hubs)
     cluster.restart(*cluster.hubs)
     for hub in cluster.hubs:
-        assert sets_from(cluster, hub) == served
+        assert whole_sets_from(cluster, hub) == served
         restored = cluster.status(hub)
         assert (restored.epoch, restored.table_checksum) == (status.epoch, status.table_checksum)
 
