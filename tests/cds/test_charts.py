@@ -187,3 +187,26 @@ def test_a_chart_with_a_page_to_come_is_refused_unless_that_can_only_be_older():
     for observations in ([new], [old], [old, new], [{"effectiveDateTime": None}]):
         with pytest.raises(UnreadableChart, match="only some"):
             asked(bundle_of(*observations) | link)
+
+
+@pytest.mark.parametrize(
+    ("age_days", "fields", "words"),
+    [
+        (15_000, {}, "High Heart rate"),
+        (100, {}, "No abnormal Heart rate"),
+        (None, {}, None),
+        (15_000, {"valueQuantity": {"value": 150, "unit": "Hz"}}, None),
+        (15_000, {"code": concept(text="Heart rate")}, None),
+        (15_000, {"referenceRange": [{"text": "see protocol"}]}, None),
+        (15_000, {"interpretation": [concept("N")]}, "No abnormal Heart rate"),
+    ],
+)
+def test_a_value_with_no_range_is_judged_by_its_loinc_code_and_the_age(age_days, fields, words):
+    coding = {"system": "http://loinc.org", "code": "8867-4", "display": "Heart rate"}
+    pulse = {"code": {"coding": [coding]}, "valueQuantity": {"value": 150, "code": "/min"}}
+    patient = {"resourceType": "Patient"} | (
+        {"birthDate": ago(24 * age_days)[:10]} if age_days else {}
+    )
+    chart = worded({"patient": patient, "findings": bundle_of({}, pulse | fields)})
+    about_pulse = [each for each in chart.question[:-1].split(". ") if "Heart" in each]
+    assert (about_pulse, chart.left_out) == (([words], 0) if words else ([], 1))

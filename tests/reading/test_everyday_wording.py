@@ -325,7 +325,7 @@ def test_a_count_of_times_is_no_cross():
     [
         *("No fever, terrible cough all night", "Cough. Absent fever", "ROS: -fever, +cough"),
         *("Cough. Denies rash or c/o fever", "Pos: cough, Neg: fever", "-fever +cough"),
-        *("ROS positive: cough, Negative: fever", "Positive: cough, temp 38.5, Negative: fever"),
+        *("ROS positive: cough, Negative: fever", "Positive: cough, size 38.5, Negative: fever"),
         *("Mother describes cough. No fever", "Parents report they noticed cough but no fever"),
         "Cough.\nDenies:\n- rash\n- fever\nNo recent travel.",
         "Cough.\nDenies:\n- rash\n- pain in the chest or\n  fever",

@@ -11,11 +11,14 @@ from concordance.reading import questions
 from concordance.reading.findings import as_question, in_words
 from concordance.reading.questions import BY_NODES, MOST_WORDS, READER, packed, read_question
 from concordance.reading.rules.cues import QUESTIONS_EDITION, cues
+from concordance.reading.values.table import QUANTITIES
 from tests.reading.test_skipped_forms import random_notes
+from tests.reading.test_values import NO_VALUES, TYPED, UNCLEAR
 
 READINGS = {
     "45M with non-productive cough, BP 120/80 and Na > 150": (
-        "45M with non-productive cough | BP 120/80 | Na >150"
+        "45 year old | male with non-productive cough | no abnormal systolic blood pressure 120 | "
+        "no abnormal diastolic blood pressure 80 | high sodium"
     ),
     "No fever, rash or itch but tired": "no fever | no rash | no itch | tired",
     "fever,cough;no rash": "fever | cough | no rash",
@@ -100,6 +103,8 @@ def test_the_reader_is_frozen():
     texts = [*READINGS, *random_notes(3_000)]
     for _, phrases in cues(QUESTIONS_EDITION):
         texts += [f"rash {each} fever, itch" for each in phrases[:20]]
+    texts += [*TYPED, *UNCLEAR, *NO_VALUES]
     readings = [(each[:2], packed(each.findings)) for each in map(read_question, texts)]
     digest = hashlib.sha256(msgspec.json.encode([readings, list(cues(QUESTIONS_EDITION))]))
-    assert (READER, digest.hexdigest()[:16]) == ("findings-1", "c7c781db14c45eb3")
+    digest.update(repr(QUANTITIES).encode())
+    assert (READER, digest.hexdigest()[:16]) == ("findings-1", "382239db65b2048e")

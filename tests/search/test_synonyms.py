@@ -87,11 +87,12 @@ def test_words_whose_only_company_is_a_coincidence_stay_apart(tmp_path):
 
 
 def test_a_result_that_no_note_has_is_weighed_by_its_size(tmp_path):
+    """These tests have no ranges, by which their values would be read."""
     dice, sizes = random.Random(0), [(20, 3.0), (220, 6.0)]
 
-    def results(crp, potassium):
-        crp, potassium = (round(e * dice.uniform(0.4, 0.6)) * 2 for e in (crp, 10 * potassium))
-        return f"CRP {crp}, potassium {potassium / 10}"
+    def results(cea, digoxin):
+        cea, digoxin = (round(e * dice.uniform(0.4, 0.6)) * 2 for e in (cea, 10 * digoxin))
+        return f"CEA {cea}, digoxin {digoxin / 10}"
 
     notes = [
         Document(str(at), results(*sizes[at % 2]), diagnoses=(f"K0{at % 2}",)) for at in range(1200)
@@ -99,6 +100,6 @@ def test_a_result_that_no_note_has_is_weighed_by_its_size(tmp_path):
     ranker = scorer_of(tmp_path, notes).for_catalogue(
         [Condition("a", "K00"), Condition("b", "K01")]
     )
-    for low, high in (("CRP 21", "CRP 213"), ("potassium 2.9", "potassium 6.15")):
+    for low, high in (("CEA 21", "CEA 213"), ("digoxin 2.9", "digoxin 6.15")):
         assert chances(ranker, low)[0] > 0.8
         assert chances(ranker, high)[1] > 0.8

@@ -3,6 +3,7 @@ import pytest
 
 from concordance.reading.rules import Reader
 from concordance.reading.terms.stems import term_of
+from concordance.reading.values.in_notes import read_notes
 from concordance.shared_model.features import (
     ALONE,
     IS_DENIED,
@@ -30,7 +31,7 @@ def keys(text, fillers=()):
     ],
 )
 def test_a_note_and_a_question_that_say_the_same_have_the_same_features(text):
-    assert features_in(Reader(term_of).read([text])).features.keys.tolist() == keys(text)
+    assert features_in(read_notes(Reader(term_of), [text])[0]).features.keys.tolist() == keys(text)
 
 
 def test_a_phrase_is_its_words_in_any_order_less_little_words_and_fillers():

@@ -130,7 +130,7 @@ def _within(
     if known and (times or known)[-1].is_before(oldest) and not goes_on:
         return []
     time = times[0]._replace(last=times[-1].last) if times else oldest
-    findings = list(findings_in(observation, time, broad))
+    findings = list(findings_in(observation, patient, time, broad))
     is_recent = times and oldest.is_before(times[0]) and not any(map(now.is_before, known))
     if not (is_recent and is_about(observation, patient) and is_asked_for(observation)):
         return [each._replace(result=Result.NONE) for each in findings]

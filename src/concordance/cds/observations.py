@@ -1,19 +1,23 @@
 """Reads an Observation of FHIR R4: whom it is about, what was looked at, and when."""
 
 import json
+import math
 import re
 from collections.abc import Iterator, Set
+from datetime import timedelta
 from typing import NamedTuple
 
 from concordance.cds.codings import name_of, narrowed, with_real_codes
 from concordance.cds.fhir import Code, Resource, Span, codes_of, labels_of
 from concordance.cds.results import Result, is_assertion, result_of
 from concordance.cds.sentences import is_not_had, is_of_another_state
+from concordance.reading.values.people import Person
 
 CATEGORIES = ("exam", "vital-signs", "laboratory", "imaging")  # those that the service asks for
 
 _OWN_RESULT = ("value", "interpretation", "referenceRange", "dataAbsentReason")
 _REFERENCE = re.compile(r"(?:.*/)?([A-Z][A-Za-z]+)/([^/]+)")
+_YEAR = timedelta(365.25)
 _FREE = re.compile(r"(?i)\bfree\b")  # "T4 free" would deny the T4
 
 
@@ -30,20 +34,23 @@ class Finding(NamedTuple):
     source: Resource
 
 
-def findings_in(observation: Resource, time: Span, broad: Set[Code]) -> Iterator[Finding]:
+def findings_in(
+    observation: Resource, patient: Resource, time: Span, broad: Set[Code]
+) -> Iterator[Finding]:
     """Each measured part of an Observation, such as a systolic pressure, is its own.
 
     `broad` has the codes that the chart gives to several different tests.
     """
-    parts = observation.get("component", [])
+    parts, person = observation.get("component", []), _person_at(patient, time)
     if parts and all("valueQuantity" in each or "dataAbsentReason" in each for each in parts):
         observation = {key: value for key, value in observation.items() if key != "component"}
         shared = {key: observation[key] for key in observation if not key.startswith(_OWN_RESULT)}
         for part in parts:
-            yield _finding({**shared, "code": {}, **part}, time, observation.get("code"), broad)
+            own = {**shared, "code": {}, **part}
+            yield _finding(own, person, time, observation.get("code"), broad)
         if len(shared) == len(observation):
             return
-    yield _finding(observation, time, None, broad)
+    yield _finding(observation, person, time, None, broad)
 
 
 def times_of(observation: Resource) -> list[Span]:
@@ -93,8 +100,18 @@ def is_about(observation: Resource, patient: Resource) -> bool:
     return kind in (None, "Patient") and not is_another and not observation.get("focus")
 
 
+def _person_at(patient: Resource, time: Span) -> Person:
+    """One with no birth date may be of any age."""
+    sex = {"male": "M", "female": "F"}.get(patient.get("gender", ""), "")
+    if "birthDate" not in patient:
+        return Person(0, math.inf, sex)
+    born = Span.written(patient["birthDate"])
+    youngest, oldest = (max((time.first - each) / _YEAR, 0) for each in (born.last, born.first))
+    return Person(youngest, oldest, sex)
+
+
 def _finding(
-    observation: Resource, time: Span, panel: Resource | None, broad: Set[Code]
+    observation: Resource, person: Person, time: Span, panel: Resource | None, broad: Set[Code]
 ) -> Finding:
     whole = observation.get("valueCodeableConcept" if is_assertion(observation) else "code", {})
     whole = with_real_codes(whole)
@@ -107,7 +124,7 @@ def _finding(
     place = json.dumps(
         [panel, *map(observation.get, ("bodySite", "specimen", "method"))], sort_keys=True
     )
-    result = result_of(observation)
+    result = result_of(observation, person)
     is_measured = "valueQuantity" in observation or is_in(observation, "laboratory")
     is_test = is_measured and not is_assertion(observation)
     if result is not Result.NONE and (

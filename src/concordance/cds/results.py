@@ -3,9 +3,12 @@
 Only the forms that are listed here say anything, and all of an Observation's must agree.
 """
 
+import math
 from enum import Enum
 
 from concordance.cds.fhir import LOINC, SNOMED, Resource, codes_of, labels_of
+from concordance.reading.values.levels import BY_LOINC, Level, Value, level_within, verdict_on
+from concordance.reading.values.people import Person
 
 
 class Result(Enum):
@@ -80,6 +83,7 @@ _ASSERTIONS = {("v3-ActCode", "ASSERTION"), (LOINC, "75321-0"), (LOINC, "75325-1
 _ASSERTIONS |= {(SNOMED, "404684003")}
 _ASSERTIONS |= {("", code) for _, code in _ASSERTIONS}
 _NUMBERS = {"valueQuantity", "valueInteger", "valueRange", "valueRatio"}
+_LEVELS = {Level.LOW: Result.LOW, Level.HIGH: Result.HIGH, Level.NORMAL: Result.NORMAL}
 _FINISHED = {"final", "amended", "corrected"}
 
 
@@ -89,7 +93,7 @@ def is_assertion(observation: Resource) -> bool:
     return bool(codes_of(code) & _ASSERTIONS) or labels_of(code) == {"assertion"}
 
 
-def result_of(observation: Resource) -> Result:
+def result_of(observation: Resource, person: Person) -> Result:
     """An Observation with a name and nothing else says nothing."""
     status = observation.get("status")
     values = [field for field in observation if field.startswith("value")]
@@ -103,6 +107,8 @@ def result_of(observation: Resource) -> Result:
         return _agreed(said or {Result.PRESENT})
     for field in values:
         said |= _said_by_value(observation, field)
+    if values == ["valueQuantity"] and not (said or observation.get("referenceRange")):
+        said = _by_the_table(observation, person)
     return _agreed(said)
 
 
@@ -155,6 +161,16 @@ def _against_range(observation: Resource) -> set[Result]:
     is_normal = not kind or "normal" in labels_of(kind) | {code for _, code in codes_of(kind)}
     if len(numbers) < 2 or len(units) > 1 or not is_exact or not is_normal:
         return set()
-    if high and measured["value"] > high["value"]:
-        return {Result.HIGH}
-    return {Result.LOW if low and measured["value"] < low["value"] else Result.NORMAL}
+    ends = low["value"] if low else -math.inf, high["value"] if high else math.inf
+    return {_LEVELS[level_within(measured["value"], *ends)]}
+
+
+def _by_the_table(observation: Resource, person: Person) -> set[Result]:
+    """Only a LOINC code says surely enough which test it is, and of what sample."""
+    measured, codes = observation["valueQuantity"], codes_of(observation.get("code", {}))
+    known = [BY_LOINC.get(code) for system, code in codes if system == LOINC]
+    unit, comparator = measured.get("code") or measured.get("unit"), measured.get("comparator", "")
+    if not isinstance(unit, str) or comparator not in ("", "<", "<=", ">", ">="):
+        return set()
+    found = (verdict_on(Value(e, measured["value"], unit, comparator), person) for e in known if e)
+    return {_LEVELS[each.level] if each else Result.UNCLEAR for each in found}

@@ -12,6 +12,7 @@ from concordance.node.search.layout import term_of
 from concordance.node.search.manifest import read_manifest
 from concordance.reading.meanings import OF_AGE, fixed_meanings
 from concordance.reading.rules import Reader, Reading
+from concordance.reading.values.in_notes import words_of_levels
 from concordance.shared_model.features import ALONE, IS_DENIED, IS_WORD, phrases_in
 from concordance.shared_model.table import Table
 from concordance.wire.catalogue import Condition
@@ -65,6 +66,7 @@ def _stems(snapshot: Path, words: set[int]) -> dict[int, str]:
         return 1
 
     reader = Reader(number, edition=manifest.reading)
+    reader.read([words_of_levels()])
     texts = (each.text for each in stored_documents(snapshot)) if manifest.documents_digest else ()
     while not words <= found.keys() and (some := list(islice(texts, _DOCUMENTS_AT_ONCE))):
         reader.read(some)

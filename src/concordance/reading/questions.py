@@ -33,6 +33,7 @@ from concordance.reading.rules.marks import SPENT
 from concordance.reading.terms.stems import term_of
 from concordance.reading.terms.words import NEWLINE, chunks
 from concordance.reading.trailing_signs import with_plain_minuses
+from concordance.reading.values.in_questions import SetAside, scored_words, with_levels
 
 READER = "findings-1"
 REFERENCE = f"{READER}/reference"  # the same findings, to be matched with reference documents
@@ -83,20 +84,25 @@ class Read(NamedTuple):
 
 
 def read_question(question: str, reader: str = READER) -> Read:
-    """Findings that were given as data are taken as they are."""
+    """Findings that were given as data are taken as they are, but that values get their levels."""
     if given := findings_given(question):
         count = len(given)
         if len(question) > _SURELY_SHORT:
             count = _readable(_chunks_of(each.words) for each in given)
-        return Read(given[:count], [each.words for each in given[count:]])
+        findings, unread = given[:count], [each.words for each in given[count:]]
+        return Read(findings if reader == BY_NODES else with_levels(findings), unread)
     if reader == BY_NODES:
-        return _read_text(question_with_plain_answers(question), EDITION, [])
+        return _read_text(question_with_plain_answers(question), EDITION)
     text, foreign = _split_foreign(question)
     text, unclear = split_unread(text)
-    text = with_plain_minuses(text)
+    values = SetAside(text)
+    text = with_plain_minuses(values.text)
     if "\n" in text:
         text = _END_OF_LIST.sub("\\g<0>\n", text)
-    return _read_text(text, QUESTIONS_EDITION, foreign + unclear)
+    read = _read_text(text, QUESTIONS_EDITION)
+    return Read(
+        values.findings(read.findings), [*foreign, *unclear, *map(values.restored, read.unread)]
+    )
 
 
 @lru_cache(16)  # a hub looks at one question several times in a row
@@ -123,7 +129,7 @@ def packed(findings: Iterable[Finding]) -> bytes:
             context = _PAST if each.past else _PRESENT
         else:
             continue
-        if own := b"".join(map(_PACKED.__getitem__, each.words.split())):
+        if own := b"".join(map(_PACKED.__getitem__, scored_words(each).split())):
             pieces.append(own)
             marks += context * (len(own) // 4)
             marks[-len(own) // 4] |= BREAK
@@ -141,10 +147,10 @@ def unpacked(findings: bytes) -> tuple[bytes, bytes]:
     return findings[:end], findings[end:]
 
 
-def _read_text(text: str, edition: int, unread: list[str]) -> Read:
-    found = _chunks_of(_LONE_SIGN.sub("", text))
+def _read_text(text: str, edition: int) -> Read:
+    found, unread = _chunks_of(_LONE_SIGN.sub("", text)), []
     if len(text) > _SURELY_SHORT and (count := _readable(zip(found))) < len(found):
-        found, unread = found[:count], [*unread, " ".join(found[count:]).replace(NEWLINE, "\n")]
+        found, unread = found[:count], [" ".join(found[count:]).replace(NEWLINE, "\n")]
     words = list(chain.from_iterable(map(_WORDS.__getitem__, found)))
     findings = []
     for context, start, end in _runs(words, _rules(edition).roles(found)):

@@ -22,6 +22,7 @@ from concordance.node.search.labelling import (
 )
 from concordance.node.search.passages import Passages, passages_of
 from concordance.reading.rules import BREAK, CAPITALS, SENTENCE, Context, Reader, contexts
+from concordance.reading.values.in_notes import read_notes
 from concordance.wire.codes import read_diagnosis
 
 _STOPS = BREAK | SENTENCE
@@ -38,6 +39,7 @@ class ReadBatch(NamedTuple):
     without_patient: int
     line: bytes  # for the file of documents
     compressed: bytes
+    has_values: bool
 
 
 class _Read(NamedTuple):
@@ -59,7 +61,11 @@ class BatchReader:
 
     def read(self, batch: Sequence[Document], is_punctuated: bool) -> ReadBatch:
         """All of the texts come first, and then all of the diagnoses."""
-        terms, read, text_ends = self._reader.read([document.text for document in batch])
+        notes = [document.text for document in batch]
+        # Notes with no punctuation are those of an old snapshot, which must keep its scores.
+        (terms, read, text_ends), has_values = (
+            read_notes(self._reader, notes) if is_punctuated else (self._reader.read(notes), False)
+        )
         marks = read if is_punctuated else read & _STOPS | CAPITALS
         parts = [self._parts(document.diagnoses) for document in batch]
         coded_terms, coded_marks = zip(*[part for each in parts for part in each], strict=True)
@@ -82,6 +88,7 @@ class BatchReader:
             without_patient=sum(not document.patient for document in batch),
             line=line,
             compressed=gzip.compress(line, compresslevel=1, mtime=0),
+            has_values=has_values,
         )
 
     def _parts(self, diagnoses: tuple[str, ...]) -> list[tuple[bytes, bytes]]:

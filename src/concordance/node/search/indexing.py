@@ -27,7 +27,7 @@ def write_snapshot(
     In text that has lost its punctuation and case, one "no" would deny the rest of a note. There
     every word counts as present, and as possibly written in capitals.
     """
-    count = without_patient = 0
+    count, without_patient, has_values = 0, 0, False
     with (
         closing(Sorter(directory)) as sorter,
         (directory / layout.DOCUMENTS).open("wb") as stored,
@@ -40,6 +40,7 @@ def write_snapshot(
             stored.write(batch.compressed)
             count += batch.documents
             without_patient += batch.without_patient
+            has_values |= batch.has_values
             progress(count)
         sorter.write()
     _write_postings(directory)
@@ -55,6 +56,7 @@ def write_snapshot(
         documents_digest.hexdigest(),
         reading=EDITION,
         tests_cells=True,
+        has_values=has_values,
     )
     (directory / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
     progress(count)

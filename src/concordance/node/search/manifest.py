@@ -39,6 +39,7 @@ class Manifest(_Versioned, frozen=True):
     notes_until_s: int = 0  # Unix time, after which no note was written. 0: when it was made.
     reading: int = OLDEST_EDITION  # of the cues that read its notes
     tests_cells: bool = False  # and is fitted in all else as 0.7.0 does it: see recipes.py
+    has_values: bool = False  # some were read in its notes: see reading/values
 
 
 def digest_of(files: list[Path], without_patient: int) -> str:

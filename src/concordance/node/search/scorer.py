@@ -26,8 +26,9 @@ from concordance.node.search.stored_models import keep_stored, model_of, own_mod
 from concordance.node.search.vectors import ENTRY, Vector
 from concordance.node.search.weighing import SCALE
 from concordance.reading.forms import FORM_RULES, questions_with_plain_answers
-from concordance.reading.questions import unpacked
+from concordance.reading.questions import packed, read_question, unpacked
 from concordance.reading.rules import Reader, rules_of
+from concordance.reading.values.in_questions import has_values
 from concordance.wire.catalogue import Condition
 
 # Part of the fingerprint. Change it with any change that could alter a score.
@@ -50,6 +51,7 @@ class ProfileScorer:
         self._index = index = Index(snapshot, manifest)
         self.fingerprint = _fingerprint(index, manifest, min_patients)
         self._reader = Reader(term_of, edition=index.reading)
+        self._has_values = manifest.has_values
         self._rarities = Rarities(index, min_patients)
         self._read = CandidateReader(index, self._reader, min_patients).read
         self._profiler = Profiler(index, self._rarities, min_patients)
@@ -109,7 +111,11 @@ class ProfileScorer:
         asked: Sequence[Any] = questions
         if asked and isinstance(asked[0], bytes):
             return list(map(unpacked, asked))
-        return self._reader.read_questions(questions_with_plain_answers(asked))
+        read = self._reader.read_questions(questions_with_plain_answers(asked))
+        for at, text in enumerate(asked if self._has_values else ()):
+            if has_values(text):  # the index has their levels, and not their numbers
+                read[at] = unpacked(packed(read_question(text).findings))
+        return read
 
 
 def open_scorer(name: str, options: Mapping[str, object]) -> ProfileScorer:
@@ -135,5 +141,6 @@ def table_for(snapshot: Path, floor: int, conditions: Sequence[Condition]) -> by
 def _fingerprint(index: Index, manifest: Manifest, floor: int) -> str:
     fit = f"{_FIT} {index.has_documents}" + " tested-3" * index.tests_cells
     method = f"{_METHOD} {fit}" if is_worth_fitting(index) else _METHOD
+    method += " values-1" * manifest.has_values
     identity = f"{method} {FORM_RULES} {rules_of(index.reading)} {manifest.digest} {floor}"
     return hashlib.sha256(identity.encode()).hexdigest()[:32]
