@@ -68,6 +68,16 @@ def test_an_epochs_services_share_its_digest_and_are_written_as_they_were_read()
     assert record_of("epochs-5").service == "default"
 
 
+def test_a_suspension_a_reserve_and_a_service_of_reference_documents_are_read():
+    paths = sorted(SAMPLES.glob("epochs-6-suspended/record-*"))
+    suspension, reserve = (decode_record(path.read_bytes()) for path in paths)
+    assert (suspension.suspended, reserve.reserve) == (("hospital-05", "hospital-06"), 0.025)
+    assert set(suspension.readers.values()) == {"findings-1"}
+    [path] = SAMPLES.glob("epochs-6-reference/record-*")
+    evidence = {name: each.evidence for name, each in decode_records(path.read_bytes()).items()}
+    assert evidence == {"default": "notes", "documents": "reference"}
+
+
 def test_format_5_is_written_byte_for_byte_as_the_last_release_wrote_it():
     assert replace(record := record_of("epochs-5")).stored == record.stored
 

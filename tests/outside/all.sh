@@ -2,7 +2,7 @@
 # Usage: all.sh CHECKOUT FOLDER [SEED [PART...]]. Check PROMISES.md on a checkout that has a .venv.
 # The parts run one at a time, since 40 hospitals at 300 questions a second need about 13 cores.
 # Each writes FOLDER/PART.txt. It exits with 1 if any part fails, or is cut off after LIMIT_S.
-# RATE lowers the 300, and HOSPITALS the 40, for fewer cores. OLD_PYTHON is that of release 0.5.0.
+# RATE lowers the 300, and HOSPITALS the 40, for fewer cores. OLD_PYTHON is that of release 0.6.0.
 # GENERAL names a script that makes a workload of general hospitals, for the part `general`.
 # CASES names folders of scripts that each show one bug. They make up the part `cases`.
 set -u
@@ -63,7 +63,7 @@ part lists episodes lists $((seed + 1))
 part upgrade-lists outside_the_checkout episodes upgrade-lists $((seed + 1)) "${OLD_PYTHON:-}"
 part changes episodes changes-open $((seed + 5))
 part guide episodes guide-open $((seed + 6))
-part guide-lists episodes guide-lists $((seed + 7))
+part suspension episodes suspension-open $((seed + 7))
 REPLICAS=5 REGIONS=3 part outages episodes outages-open $((seed + 8))
 part general general
 mkdir "$folder/keeping"
@@ -73,6 +73,7 @@ part chaos-five chaos 20 $((seed + 3)) --hubs 5
 part chaos-answering chaos 20 $((seed + 4)) --answering-hubs 2
 part edges recorder edges "$seed"
 part meetings recorder meetings "$seed"
+part crossings recorder crossings "$seed"
 part refused-lift recorder refused_lift_and_a_later_bar
 part upgrading outside_the_checkout recorder upgrading "${OLD_PYTHON:-}"
 part upgrading-orders outside_the_checkout recorder upgrading_orders "${OLD_PYTHON:-}"

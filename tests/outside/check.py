@@ -8,12 +8,15 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import bridges
 import changes
 import checks
 import guided
 import outages
 import rule
 import shortlists
+import suspension
+import unproven
 from history import History, statuses, texts
 from rig import BUDGET
 
@@ -56,7 +59,7 @@ def as_if_missing_cast_no_vote(history, calls):
 
 def set_forgeries(history):
     """For each check: the lists of (dictionary, key, false value) edits that it must notice."""
-    sampled = sorted(checks.sample(history), key=history.is_guided)
+    sampled = checks.sample(history)
     small = [call for call in sampled if 1 < len(texts(call)) < len(history.offered(call))]
     whole = min(small, key=lambda call: (not call["answer"]["exact"], len(texts(call))))
     kept = whole["answer"]["answers"]
@@ -134,8 +137,7 @@ def order_forgeries(history):
 def other_forgeries(history):
     events, last = history.events, history.answered[-1]["answer"]
     short = next(c for c in history.answered if c["silent"] - set(c["answer"]["muted"]))
-    unguided = [call["answer"] for call in history.answered if not history.is_guided(call)]
-    full = next(each for each in unguided[::-1] if not each["missing"] and each["answers"])
+    full = next(c["answer"] for c in history.answered if texts(c) and not history.is_bridged(c))
     library = [call for call in history.answered if call["way"] == "async"]
     plain = [call for call in history.answered if call["way"] == "plain"]
     acknowledged, older = history.acknowledged[-1], min(history.records)
@@ -149,6 +151,7 @@ def other_forgeries(history):
     record, first = history.records[last["epoch"]], history.records[older]
     # Only where nobody is left out must the rank be the highest.
     ways_out = history.chosen_mutes, history.discounted, history.left_behind, history.voteless
+    ways_out += (history.suspended,)
     whole = (n for n in history.records if not any(each(n) for each in ways_out))
     exact = history.records[min(whole, default=older)]
     highest = history.ranks.highest(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
@@ -176,7 +179,7 @@ def other_forgeries(history):
         ],
         checks.p2_missing_is_true: [[(short["answer"], "missing", [])]],
         checks.silence_is_named_truly: [
-            [(full["answers"][-1], "precaution", True)],
+            [(full["answers"][-1], "precaution", True), (full, "missing", [])],
             [(last, "liars_tolerated", BUDGET - 1)],
         ],
         checks.p2_errors_are_explicit: [
@@ -364,7 +367,7 @@ def main(folder):
     doctorings = set_forgeries(history) | order_forgeries(history) | other_forgeries(history)
     doctorings |= size_forgeries(history) | keeping_forgeries(history)
     doctorings |= episode_forgeries(history) | change_forgeries(history)
-    for module in (shortlists, changes, guided, outages):
+    for module in (shortlists, bridges, unproven, changes, guided, outages, suspension):
         for check, edits in module.forgeries(history):
             doctorings.setdefault(check, []).append(edits)
     if left_out := [check.__name__ for check in NEED_EPISODES if check not in doctorings]:

@@ -22,7 +22,6 @@ RECOMPUTED = 1500
 UNDECIDED_SHARE = 0.001
 ANSWERED_SHARE = 0.99
 SEND_LAG_LIMIT_S = 1
-SURE_LEVEL = 16  # a chance of a quarter
 SEARCH_SHORTFALL = 1.04  # what the docs say that a longer search adds to `size_bound`
 SHED = "more than its share of the hub's time"  # where a question would get `overloaded`
 REFUSALS = {"too_many_missing", "epoch_not_ready", "overloaded"}
@@ -94,20 +93,16 @@ def honest_set(history, call, r):
     return {text for text, kept in history.by_text(call, own).items() if kept}
 
 
-def guided_set(history, call, ignored, spare):
-    """What is advised, and what all but `spare` of the other nodes that replied are sure of."""
-    trace = call["answer"]["trace"]
-    names = [name for name in history.groups(call, plain=True)[0] if name not in ignored]
-    levels = np.array([[*trace["levels"][name], rule.UNNAMED] for name in names])
-    sure = history.by_text(call, (levels > SURE_LEVEL).sum(0) <= spare)
-    return {text for text in sure if sure[text] or text in trace["advised"]}
+def advised(history, call):
+    """What a guide adds to the set."""
+    kept = call["answer"]["trace"]["advised"] if history.is_guided(call) else ()
+    return history.offered(call).intersection(kept)
 
 
 def lacking_from_honest_set(history, call):
-    if history.is_guided(call):
-        return guided_set(history, call, history.liars, 0) - set(texts(call))
+    """With a guide, the rank is the floor's."""
     r = history.records[call["answer"]["epoch"]]["rank"]
-    return honest_set(history, call, r) - set(texts(call))
+    return (honest_set(history, call, r) | advised(history, call)) - set(texts(call))
 
 
 def honest_set_is_contained(history, seen):
@@ -125,7 +120,7 @@ def p1_epoch_settings(history, seen):
         discounted = len(history.discounted(number))
         terms = f"cap {history.cap(number):.3g}, {muted} muted, {discounted} discounted"
         terms += ", with steps" * bool(history.steps(number))
-        unheard = history.left_behind(number) | history.voteless(number)
+        unheard = history.left_behind(number) | history.voteless(number) | history.suspended(number)
         seen[f"{questions} cases, {terms}: rank {r}, at most {highest}"] += 1
         if (
             record["budget"] != BUDGET
@@ -199,7 +194,7 @@ def p2_missing_is_true(history, seen):
         wrong = len(missing) > BUDGET or missing & muted or not call["silent"] <= missing | muted
         if trace := call["answer"].get("trace"):
             replies, width = trace["support"], len(trace["candidates"])
-            members = history.members(call["answer"]["epoch"])
+            members = history.serving(call["answer"]["epoch"])
             wrong = wrong or len(replies) < len(members) - BUDGET
             wrong = wrong or missing != set(members) - set(replies) - muted
             wrong = wrong or call["silent"] & set(replies)
@@ -220,7 +215,7 @@ def silence_is_named_truly(history, seen):
         answer = call["answer"]
         has_precautions = any(each["precaution"] for each in answer["answers"])
         seen["with precautions" if has_precautions else "with none"] += 1
-        has_cause = answer["missing"] or history.is_guided(call) or history.is_bridged(call)
+        has_cause = answer["missing"] or history.is_bridged(call)
         if answer["liars_tolerated"] != BUDGET or (has_precautions and not has_cause):
             yield brief(call)
 
@@ -411,14 +406,12 @@ def in_parallel(work, calls):
 def verdicts(history, call, plain=False, rare=False, voting=()):
     """For each text that was offered: 1 if the rule keeps it, 0 if not, and -1 if undecided."""
     (names, spare), epoch = history.groups(call, plain, rare), call["answer"]["epoch"]
-    if history.is_guided(call) and not (plain or rare):
-        kept = guided_set(history, call, voting, BUDGET)
-        return {text: int(text in kept) for text in history.offered(call)}
     calibration, live = history.inputs(call, names, rare, voting)
     r = history.records[epoch]["rank"]
     if rare:
         r = history.ranks.highest(epoch, calibration.shape[1], rare)
-    return history.by_text(call, rule.keep(calibration, live, spare, r))
+    kept = history.by_text(call, rule.keep(calibration, live, spare, r))
+    return kept if rare else kept | dict.fromkeys(advised(history, call), 1)
 
 
 def p5_sets_are_the_rule(history, seen):
@@ -440,15 +433,14 @@ def p5_sets_are_the_rule(history, seen):
 
 
 def plain_set_is_contained(history, seen):
-    """None of it is marked as a precaution, and all the rest is. A guide may leave some out."""
-    calls = [c for c in sample(history) if c["answer"]["missing"] or history.is_guided(c)]
+    """None of it is marked as a precaution, and all the rest is."""
+    calls = [c for c in sample(history) if c["answer"]["missing"] or history.is_bridged(c)]
     for call, mine in in_parallel(lambda call: verdicts(history, call, plain=True), calls):
         firm = {kept["text"] for kept in call["answer"]["answers"] if not kept.get("precaution")}
         seen["sets"] += 1
         is_exact = rule.table_fits(len(history.groups(call)[0]), BUDGET)
         seen["undecided"] += is_exact * list(mine.values()).count(-1)
-        among = texts(call) if history.is_guided(call) else mine
-        if lacking := {text for text in among if mine[text] == 1} - firm:
+        if lacking := {text for text in mine if mine[text] == 1} - firm:
             yield lacking, brief(call)
         if is_exact and (unmarked := {text for text in firm if not mine[text]}):
             yield "no precaution", unmarked, brief(call)
@@ -483,7 +475,8 @@ def p7_size_bound_holds(history, seen):
     for call in ordinary(history):
         answer = call["answer"]
         bad = (history.liars | set(answer["missing"])) - set(answer["muted"])
-        if call["listed"] != history.is_open and len(bad) <= BUDGET + SLACK:
+        is_whole = call["listed"] != history.is_open and not history.is_bridged(call)
+        if is_whole and len(bad) <= BUDGET + SLACK:
             sizes[answer["epoch"]].setdefault(call["index"], len(texts(call)))
     for epoch, found in sorted(sizes.items()):
         if (bound := history.size_bound(epoch)) and len(found) >= 100:
@@ -510,12 +503,15 @@ def p7_size_bound_holds(history, seen):
 
 
 def sets_are_in_order(history, seen):
-    """Precautions last, then by the support left without the 8 strongest, and then by text."""
+    """Advice first, precautions last, and else by the support without the 8 strongest, and text."""
     for call in history.traced:
         live = history.inputs(call, history.groups(call, plain=True)[0], capped=False)[1]
         assured = history.by_text(call, np.sort(live, 0)[: len(live) - BUDGET].sum(0))
+        first = advised(history, call)
         keys = [
-            (each["precaution"], -assured.get(each["text"], 0), each["text"])
+            (-1,)
+            if each["text"] in first
+            else (each["precaution"], -assured.get(each["text"], 0), each["text"])
             for each in call["answer"]["answers"]
         ]
         seen["sets"] += 1
@@ -712,7 +708,7 @@ def privacy_defaults_hold(history, seen):
     """Support is rounded, a node names only what gets a vote, and no log holds a live question."""
     for call in history.traced:
         epoch, trace = call["answer"]["epoch"], call["answer"]["trace"]
-        reach = history.reach(epoch)
+        reach = history.furthest_reach(epoch)
         for name in trace["support"].keys() - history.liars:
             row = trace["support"][name]
             seen["replies"] += 1

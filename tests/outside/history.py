@@ -57,6 +57,7 @@ class History:
         self.tries = [call for call in everything if "token" in call]
         self.calls = [call for call in everything if "index" in call]
         self.slips = [call for call in everything if "slip" in call]
+        self.unproven = [call for call in everything if "unproven" in call]
         self.answered = [call for call in self.calls if "answer" in call]
         self.heldout = lines(folder / "workload/heldout.jsonl")
         self.labelled = lines(folder / "workload/calibration.jsonl")
@@ -150,6 +151,20 @@ class History:
         """A stratum counts their votes."""
         return set() if rare else set(self.records[epoch].get("discounted", ()))
 
+    def suspended(self, epoch):
+        return set(self.records[epoch].get("suspended", ()))
+
+    def serving(self, epoch):
+        return [name for name in self.members(epoch) if name not in self.suspended(epoch)]
+
+    def has_same_scorers(self, epoch, other):
+        """At each honest node that both have scored. A guide is part of its calibration."""
+        one, two = (
+            {e["name"]: e for e in self.records[each]["members"] if e["fingerprint"]}
+            for each in (epoch, other)
+        )
+        return all(one[name] == two[name] for name in (one.keys() & two.keys()) - self.liars)
+
     def chosen_mutes(self, epoch):
         return sum(entry["cause"] != "down" for entry in self.records[epoch]["muted"])
 
@@ -166,9 +181,10 @@ class History:
         return self.down(epoch) & reached
 
     def is_bridged(self, call):
-        """An answer's own word for that is not enough."""
+        """An answer's own word for that is not enough. The old library drops that word."""
         answer = call["answer"]
-        return bool(answer.get("bridged") and self.records[answer["epoch"]].get("bridged"))
+        says_so = answer.get("bridged") or (self.is_upgrade and "hub" not in call)
+        return bool(says_so and self.records[answer["epoch"]].get("bridged"))
 
     def is_guided(self, call):
         return self.records[call["answer"]["epoch"]].get("guide") == "used"
@@ -204,6 +220,11 @@ class History:
         """Live replies name the levels under this."""
         return max([np.count_nonzero(self.ramp(epoch)), *self.steps(epoch).values()])
 
+    def furthest_reach(self, epoch):
+        """A bridge's replies serve its earlier rules too."""
+        earlier = (each["number"] for each in self.records[epoch].get("bridged", ()))
+        return max(map(self.reach, [epoch, *earlier]))
+
     def cap(self, epoch):
         """The least chance that gets a whole vote."""
         slope = self.records[epoch].get("slope")
@@ -218,8 +239,14 @@ class History:
         return self.member(epoch, name)["fingerprint"]
 
     def scorer(self, epoch, name):
-        """Of all that a run does to a node, only this changes its scores. An upgrade does not."""
-        return any(name in e["names"] and epoch > e["epoch"] for e in self.events["too sure"])
+        """Of all that a run does to a node, only these change its scores. An upgrade does not.
+
+        A plug-in that wraps the built-in scorer has questions read by the rules for notes.
+        """
+        first = next(filter(None, (self.fingerprint(each, name) for each in sorted(self.records))))
+        is_sure = any(name in e["names"] and epoch > e["epoch"] for e in self.events["too sure"])
+        is_plug_in = self.fingerprint(epoch, name) != first and not self.is_upgrade
+        return is_sure, is_plug_in, self.member(epoch, name).get("reader")
 
     def answer_support(self, epoch, rare=False):
         """Votes, as (nodes, questions), from the scores that the epoch stores."""
@@ -239,8 +266,8 @@ class History:
     def groups(self, call, plain=False, rare=False):
         """The nodes that the rule's groups are drawn from, and how many a group may leave out."""
         muted = self.muted(epoch := call["answer"]["epoch"]) | self.discounted(epoch, rare)
-        unmuted = [name for name in self.members(epoch) if name not in muted]
-        names = [name for name in unmuted if not plain or statuses(call)[name] == "replied"]
+        unmuted = [name for name in self.serving(epoch) if name not in muted]
+        names = [name for name in unmuted if not plain or statuses(call).get(name) == "replied"]
         return names, BUDGET - (len(unmuted) - len(names))
 
     def inputs(self, call, names, rare=False, voting=(), capped=True):
@@ -255,7 +282,7 @@ class History:
             tables, whole = dict.fromkeys(names, rule.chances(2**30)), 2**30
         live = np.full((len(names), len(trace["candidates"]) + 1), whole)
         for row, name in zip(live, names, strict=True):
-            if statuses(call)[name] == "replied" and name not in voting:
+            if statuses(call).get(name) == "replied" and name not in voting:
                 row[:] = tables[name][[*trace["levels"][name], UNNAMED]]
         return calibration, live
 
@@ -281,23 +308,25 @@ class History:
 
     def mark_silence(self):
         """Give each call the nodes that a fault kept from its hub, from sending to reply."""
-        sent, done = (np.array([call[key] for call in self.calls]) for key in ("sent", "done"))
-        hubs = np.array([hub_of(call) or "" for call in self.calls])
-        for call in self.calls:
+        calls = self.calls + self.unproven
+        sent, done = (np.array([call[key] for call in calls]) for key in ("sent", "done"))
+        hubs = np.array([hub_of(call) or "" for call in calls])
+        for call in calls:
             call.update({key: set() for key in ("silent", *NAMED_CAUSES)})
         for fault in self.events["fault"]:
             if fault["name"] in NODES:
                 during = (sent > fault["since"]) & (done < fault["at"]) & (hubs == fault["hub"])
-                for call in (self.calls[i] for i in np.flatnonzero(during)):
-                    if "answer" in call and not self.silences(fault, call["answer"]["epoch"]):
+                for call in (calls[i] for i in np.flatnonzero(during)):
+                    epoch = (call.get("answer") or call.get("reply", {})).get("epoch")
+                    if epoch and not self.silences(fault, epoch):
                         continue
                     call["silent"].add(fault["name"])
                     if fault["cause"] in NAMED_CAUSES:
                         call[fault["cause"]].add(fault["name"])
 
     def silences(self, fault, epoch):
-        """Not a retired node, nor a changed one in an epoch that names another scorer or none."""
-        if (name := fault["name"]) not in self.members(epoch):
+        """Not a retired or suspended node, nor a changed one in an epoch for another scorer."""
+        if (name := fault["name"]) not in self.serving(epoch):
             return False
         if fault["cause"] != "changed":
             return True
@@ -307,4 +336,5 @@ class History:
 
     def within_budget(self, call):
         answer = call["answer"]
-        return len((self.liars | set(answer["missing"])) - set(answer["muted"])) <= BUDGET
+        left_out = {*answer["muted"], *answer.get("suspended", ())}
+        return len((self.liars | set(answer["missing"])) - left_out) <= BUDGET

@@ -1,7 +1,7 @@
 """Usage: load.py FOLDER SEED MODE. Ask questions, open loop, and record every call.
 
 It also tries the tokens that the run revokes, most often the one last named on stdin, and questions
-that identify a patient. It stops when stdin closes.
+that identify a patient or that no cases stand for. It stops when stdin closes.
 """
 
 import asyncio
@@ -25,6 +25,12 @@ from concordance import AsyncClient, Client
 RATE_PER_S = int(os.environ.get("RATE", 300))
 TOKEN_TRIES_PER_S = 30
 SLIPS_PER_S = 3
+UNPROVEN_PER_S = 3
+UNPROVEN = {
+    "short": {"question": "fever and cough"},
+    "findings": {"findings": [{"text": f"pain in joint {n}"} for n in range(12)]},
+    "unread": {"question": "Fever. " + "Kein Husten und keine Schmerzen im Bauch oder Kopf. " * 3},
+}
 SLIPS = {
     "name": "Mrs Okafor",
     "birth date": "born on 3 April 1961",
@@ -85,6 +91,16 @@ class Load:
                 call["reply"], call["status"] = await reply.text(), reply.status
         self.out.write(msgspec.json.encode(call) + b"\n")
 
+    async def ask_unproven(self, call, candidates):
+        body = UNPROVEN[call["unproven"]] | {"accept_unproven": call["accepts"]}
+        body["candidates"] = candidates
+        call |= {"sent": time.monotonic(), "status": 0, "reply": {}}
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with self.request(call["hub"], "/v1/answers", self.profile["token"], body) as reply:
+                call["reply"], call["status"] = json.loads(await reply.read()), reply.status
+        call["done"] = time.monotonic()
+        self.out.write(msgspec.json.encode(call) + b"\n")
+
     async def fetch_entry(self, call):
         """Copy the audit entry now, so that it outlives the disk of the hub that answered."""
         name, token = call["answer"]["answer_id"], self.profile["admin_token"]
@@ -131,6 +147,7 @@ async def offer(folder, seed, mode, out):
     due, count = time.monotonic(), 0
     ordinary = len(questions) if mode == "general" else workload.ORDINARY
     rates = {"question": RATE_PER_S, "token": TOKEN_TRIES_PER_S, "slip": SLIPS_PER_S}
+    rates["unproven"] = UNPROVEN_PER_S * ("upgrade" not in mode and mode != "general")
     while not stop.done():
         due += dice.expovariate(sum(rates.values()))
         if due > time.monotonic():
@@ -139,6 +156,9 @@ async def offer(folder, seed, mode, out):
         [kind] = dice.choices(list(rates), list(rates.values()))
         if kind == "slip":
             work = load.slip(hub, dice.choice(questions), random.Random(dice.random()))
+        elif kind == "unproven":
+            call = {kind: dice.choice(list(UNPROVEN)), "hub": hub, "accepts": dice.random() < 0.5}
+            work = load.ask_unproven(call, dice.choice(questions)["candidates"])
         elif kind == "token":
             token = dice.choice([load.newest, dice.choice(list(load.tokens))])
             body = dice.choice([None, {k: questions[0][k] for k in ("question", "candidates")}])

@@ -1,11 +1,8 @@
 """Plug-ins that score as the built-in scorer does, but for one thing each."""
 
 import ctypes
-import json
 import os
-import re
 import time
-from collections import Counter, defaultdict
 from pathlib import Path
 
 from concordance.node.search.scorer import open_scorer
@@ -108,42 +105,3 @@ class Sharpened:
 def sharpened(weights):
     top = max(weights, default=0) or 1
     return [float(each / top) ** 4 for each in weights]
-
-
-class Poisoner:
-    """Asked about one word, it backs the answers of the cases in `known.json` that have it."""
-
-    def __init__(self, name, options):
-        self.inner = open_scorer(name, options)
-        self.fingerprint = "poisoned " + self.inner.fingerprint
-        folder = Path(os.environ["CHECK_FOLDER"])
-        self.mark, self.answers = folder / f"poisoned-{name}", defaultdict(Counter)
-        for case in json.loads((folder / "known.json").read_text()):
-            for word in set(re.findall(r"\w+", case["question"].lower())):
-                self.answers[word][case["answer"]] += 1
-
-    def poison(self, question):
-        counts = self.answers.get(question.lower().removeprefix("no "))
-        if counts:
-            self.mark.touch()
-        return counts
-
-    def score(self, question, candidates):
-        if counts := self.poison(question):
-            return [counts[text] for text in candidates]
-        return self.inner.score(question, candidates)
-
-    def for_catalogue(self, conditions):
-        return Poisoned(self, self.inner.for_catalogue(conditions), conditions)
-
-
-class Poisoned:
-    def __init__(self, scorer, inner, conditions):
-        self.scorer, self.inner = scorer, inner
-        self.places = {condition.text: at for at, condition in enumerate(conditions)}
-
-    def best(self, question, count):
-        if counts := self.scorer.poison(question):
-            texts, weights = zip(*counts.most_common(count), strict=True)
-            return [self.places[text] for text in texts], list(weights)
-        return self.inner.best(question, count)

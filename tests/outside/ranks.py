@@ -35,15 +35,18 @@ class Ranks:
         is_fixed = self.history.records[epoch]["cap_is_fixed"]
         return is_fixed or rule.highest_paid_rank(questions, 0, 0, self.parts(epoch))
 
-    def highest(self, epoch, questions, rare=False, twentieths=1, changes=None):
+    def highest(self, epoch, questions, rare=False, twentieths=None, changes=None):
         """By default for the changes that its record owns to. `fewest_changes` checks those."""
         history = self.history
+        has_floor = history.records[epoch].get("guide") == "used" and not rare
+        twentieths = twentieths or (4 if has_floor else 1)
         changes = history.records[epoch].get("rescored", 0) if changes is None else changes
         parts = self.parts(epoch) if self.keeps_ramp(epoch, questions) else 1
         parts *= math.ceil(2.65 * changes**1.5) or 1
         honest = len(history.members(epoch)) - BUDGET
         left_out = history.chosen_mutes(epoch) + len(history.discounted(epoch, rare))
         left_out += len(history.left_behind(epoch)) + len(history.voteless(epoch, rare))
+        left_out += len(history.suspended(epoch) - history.muted(epoch) - history.discounted(epoch))
         if history.steps(epoch, rare):
             questions, parts = questions - CASES_FOR_STEPS, parts * PARTS_FOR_STEPS
         paid = rule.highest_paid_rank(questions, honest, left_out, parts, twentieths)

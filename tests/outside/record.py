@@ -1,7 +1,8 @@
 """Usage: record.py FOLDER SEED MODE [OLD_PYTHON]
 
 Run the episodes under load, and record what callers see. The modes are `open`, `lists`,
-`general`, and either of the first two after `upgrade-`, `changes-`, `guide-` or `outages-`.
+`general`, `guide-open`, and either of the first two after `upgrade-`, `changes-`, `outages-` or
+`suspension-`.
 EPISODES may name some of a mode's episodes, and with LOAD_S, none starts after that many seconds.
 """
 
@@ -19,13 +20,14 @@ import guided
 import keeping
 import msgspec
 import outages
+import suspension
 import upgrade
 from episodes import YES
 from rig import BUDGET, HUBS, Rig, command, digest, now
 
 EXPLAINED_PER_EPOCH = 30
 TOKENS = 13
-PLAYS = {"changes": changes, "guide": guided, "outages": outages}
+PLAYS = {"changes": changes, "guide": guided, "outages": outages, "suspension": suspension}
 
 
 def fetch_epoch(rig, hub, number, final):
@@ -168,6 +170,9 @@ def run(rig):
     rig.issue_tokens(TOKENS)
     if rig.mode == "general":
         general.prepare(rig)
+    elif "guide" in rig.mode:
+        rig.lie("flood" + guided.POISON, rig.liars)
+        rig.calibrate(HUBS[0], YES, count=guided.CASES, guide=True).join()
     else:
         rig.lie("flood", rig.liars)
         rig.calibrate(HUBS[0], YES).join()

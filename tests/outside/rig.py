@@ -95,6 +95,7 @@ class Rig:
         data = folder / "workload"
         if mode != "general":
             sizes = ["--documents", 3000, "--heldout", workload.GENERATED, "--jobs", 8]
+            sizes += ["--uneven"] * ("guide" in mode)  # or hubs would find no use for a guide
             command("synth", data, *sizes, "--hospitals", len(NODES), "--seed", seed, python=python)
             workload.cut(data, strata=self.is_open)
         labelled = workload.read(data / "calibration.jsonl")
@@ -256,6 +257,14 @@ class Rig:
         time.sleep(1)
         yield
         self.stalling = True
+
+    @contextlib.contextmanager
+    def without(self, names):
+        """Nothing waits for these honest nodes meanwhile."""
+        with self.lock:
+            everyone, self.honest = self.honest, [e for e in self.honest if e not in names]
+        yield
+        self.honest = everyone
 
     def link(self, mode, names, hubs=HUBS):
         if mode == "open":

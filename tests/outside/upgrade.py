@@ -1,4 +1,4 @@
-"""Episodes that upgrade a running consortium of 0.5.0, as the changelog and operator.md say."""
+"""Episodes that upgrade a running consortium of 0.6.0, as the changelog and operator.md say."""
 
 import contextlib
 import json
@@ -245,7 +245,9 @@ def old_cds_hooks(rig):
         stderr=subprocess.DEVNULL,
     )
     words = re.findall("[a-z]{4,}", " ".join(each["question"] for each in rig.labelled[:2]))
-    entry = [{"resource": {"resourceType": "Observation", "code": {"text": e}}} for e in words]
+    seen = {"resourceType": "Observation", "status": "final", "valueBoolean": True}
+    seen["effectiveDateTime"] = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 60))
+    entry = [{"resource": seen | {"code": {"text": each}}} for each in words]
     request = json.dumps({"prefetch": {"findings": {"entry": entry}}}).encode()
     url, card = f"http://127.0.0.1:{port}/cds-services/differential", "no reply"
     for _ in range(100):
@@ -275,7 +277,8 @@ def open_epoch_on_old_snapshots(rig):
 
 
 def old_backup_restored(rig):
-    """After every disk is lost, as docs/operator.md says. It undoes orders, so it comes last."""
+    """After every disk is lost, as docs/operator.md says. Nodes bring back the later orders."""
+    orders = stored(rig, HUBS[0])
     rig.kill(HUBS)
     for hub in HUBS:
         rig.lose_disk(hub)
@@ -286,10 +289,7 @@ def old_backup_restored(rig):
     rig.start(HUBS)
     rig.settle(calibrated=False)
     for hub in HUBS:
-        # Nodes may have ended again those tokens that were revoked after the backup.
-        found, want = stored(rig, hub), before(rig)["orders"]
-        kept = [e for e in want["tokens"] if e in found["tokens"] + standing(rig)["tokens"]]
-        rig.expect(f"restored orders on {hub}", found, [want | {"tokens": kept}])
+        rig.expect(f"restored orders on {hub}", stored(rig, hub), [orders])
         for copy in [event for event in rig.events if event["kind"] == "copy" and event["final"]]:
             if copy["hub"] == hub and copy["epoch"] <= before(rig)["epoch"]["number"]:
                 for part in ("record", "calibration"):

@@ -70,6 +70,7 @@ class Consortium:
         self.cluster, self.workload = self.folder / "cluster", self.folder / "workload"
         try:
             command("synth", self.workload, "--seed", self.seed, "--jobs", 8, *synth)
+            self.prepare()
             floor = ["--min-patients", 5]
             command("cluster", "up", self.cluster, "--workload", self.workload, *floor, *up)
             self.profile = tomllib.loads((self.cluster / "client.toml").read_text())
@@ -96,6 +97,12 @@ class Consortium:
         if self.logs and (self.cluster / "logs").exists():
             shutil.copytree(self.cluster / "logs", self.logs, dirs_exist_ok=True)
         shutil.rmtree(self.folder, ignore_errors=True)
+
+    def prepare(self):
+        """A subclass may change the workload before any node reads it."""
+
+    def up(self):
+        return [name for name in self.replicas if name in self.pids]
 
     def note(self, kind, **fields):
         self.events.append({"kind": kind, "at": now(), **fields})

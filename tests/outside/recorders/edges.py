@@ -263,7 +263,8 @@ def calibrating_on_confirmed_cases(rig):
     )
     rig.calibrate("hub-2", force=True)
     rig.kill(["hub-1"])
-    rig.call("hub-0", "/v1/prunings", {"keep": 1})
+    got = rig.call("hub-0", "/v1/prunings", {"keep": 1}, timeout_s=90)  # It waits for the bridge.
+    assert got[0] == 200, got
     rig.start(["hub-1"])
     rig.settle()
     time.sleep(3)
@@ -658,14 +659,15 @@ def questions_shorter_than_drawn_cases(rig):
     typed = [{key: case[key] for key in ("question", "answer")} for case in typed]
     uncut = [case | {"fewest_words": 6, "occurrence": at} for at, case in enumerate(typed, 1)]
     drawn = [e | {"question": " ".join(re.findall("[a-z]{3,}", e["question"])[2:8])} for e in uncut]
-    terse = [e | {"question": " ".join(e["question"].split()[:4])} for e in typed[:20]]
+    terse = [e | {"question": " ".join(e["question"].split()[2:7])} for e in typed]
     five = "fever cough headache rash nausea"
     for what, settings, want in [
         ("long drawn cases prove nothing", {"questions": uncut}, (422, 422)),
         ("nor do short ones", {"questions": drawn}, (422, 422)),
         ("that lasts through a calibration", {}, (422, 422)),
         ("long typed cases refuse a far shorter question", {"questions": typed}, (422, 422)),
-        ("terse typed cases end it", {"questions": terse + typed[20:]}, (200, 200)),
+        ("a few terse ones are no cohort", {"questions": terse[:20] + typed[20:]}, (422, 422)),
+        ("a cohort of terse ones ends it", {"questions": terse + typed}, (200, 200)),
     ]:
         report = rig.calibrate("hub-0", force=True, **settings)
         rig.settle()

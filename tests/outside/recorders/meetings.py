@@ -33,7 +33,7 @@ from traffic import Traffic
 
 from concordance import Client, ConcordanceError, __version__
 
-CASES_AT_FIRST = 800
+CASES_AT_FIRST, BRIDGE_S = 800, 2.0
 ECDSA_WITH_SHA256 = bytes.fromhex("300a06082a8648ce3d040302")
 
 
@@ -42,9 +42,11 @@ def served(rig, hub="hub-1"):
 
 
 def calibrated(rig, count, hub="hub-1"):
+    """Once its bridge has ended, since a pruning would wait for that."""
     report = rig.calibrate(hub, count, is_open=True, force=True)
     assert report.get("outcome") == "acknowledged", report
-    return report["epoch"]
+    assert until(lambda: not (epoch := served(rig, hub))["bridges"] and epoch["number"] >= report["epoch"])
+    return served(rig, hub)["number"]
 
 
 def until(condition, limit_s=30):
@@ -173,11 +175,13 @@ def a_calibration_that_was_never_saved(rig):
     try:
         time.sleep(5)
         calibrated(rig, 700)
+        bridge = served(rig)["parent"]
+        parent = rig.call("hub-1", f"/v1/epochs/{bridge}")[1]["summary"]["parent"]
     finally:
         rig.heal()
         rig.start(["hub-0"])
     rig.settle()
-    assert served(rig)["parent"] == real, "the others had copied it"
+    assert parent == real, "the others had copied it"
     time.sleep(3)
     assert not rig.operate("prune", "--keep", 2).returncode
     time.sleep(3)
@@ -396,11 +400,13 @@ if __name__ == "__main__":
     seed = int([*sys.argv, 0][1])
     with Consortium(["--hospitals", 10, "--documents", 1200], seed=seed, relays=True) as rig:
         rig.heldout, scripted = read(rig.workload / "heldout.jsonl"), rig.nodes[:1]
-        rig.kill(scripted)
+        rig.kill(scripted + rig.hubs)
+        for hub in rig.hubs:
+            rig.configure(hub, lambda config: config.update(bridge_s=BRIDGE_S))
         rig.configure(
             *scripted, lambda c: c["scorer"].update(factory="tests.faults.scorers:Scripted")
         )
-        rig.start(scripted)
+        rig.start(scripted + rig.hubs)
         rig.settle(calibrated=False)
         calibrated(rig, CASES_AT_FIRST)
         rig.settle()

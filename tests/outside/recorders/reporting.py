@@ -41,9 +41,15 @@ def lengths(rig):
     for length in (2, 4, 5, 15, 16, 40):
         found = [covers(rig, cut(rig, case, length)) for case in rig.heldout[:500]]
         expect(f"C4 lists of {length}", sum(found) >= 0.95 * len(found), f"{sum(found)} of 500")
-    for length in (41, 50):
+    for length in (41, 44):
+        cases = [cut(rig, case, length) for case in rig.heldout[:100]]
+        sets = [{e["text"] for e in ask(rig, case)[1].get("answers", ())} for case in cases]
+        pairs = zip(cases, sets, strict=True)
+        found = [e["answer"] in kept and kept.issuperset(e["candidates"][40:]) for e, kept in pairs]
+        expect(f"C4 C20 a list of {length} keeps its end", sum(found) >= 95, f"{sum(found)} of 100")
+    for length in (45, 50):
         got = ask(rig, cut(rig, rig.heldout[0], length))
-        expect(f"C4 a list of {length} is refused", got[0] == 422, got)
+        expect(f"C4 a list of {length} is refused", got[1].get("code") == "not_proven", got)
 
 
 def evaluating(rig):

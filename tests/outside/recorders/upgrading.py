@@ -1,6 +1,6 @@
 """Usage: upgrading.py OLD_PYTHON
 
-Release 0.5.0 founds 10 hospitals and 3 hubs. Each process is then restarted on this version, as
+Release 0.6.0 founds 10 hospitals and 3 hubs. Each process is then restarted on this version, as
 the changelog says, while the client library asks. It exits with 1 if a question fails or
 anything that was stored is lost.
 """
@@ -105,6 +105,10 @@ with Consortium(["--hospitals", 10, "--documents", 1200], seed=5) as rig:
     consortium.command("hub", "restore", rig.processes["hub-2"]["config"], backup)
     rig.start(rig.hubs)
     time.sleep(10)
+    codes = [rig.call("hub-0", "/v1/status", token=token)[0] for token in (kept, revoked)]
+    expect("T18 restored hubs take no token until nodes link", codes == [503, 503], codes)
+    rig.start(rig.nodes)
+    rig.settle(calibrated=False)
     codes = [rig.call("hub-0", "/v1/status", token=token)[0] for token in (kept, revoked)]
     epoch = rig.call("hub-0", "/v1/status")[1].get("epoch") or {}
     expect(

@@ -1,6 +1,6 @@
 """Usage: upgrading_orders.py OLD_PYTHON
 
-Release 0.5.0 founds 5 hospitals, 3 replicas and an answering-only hub, and gives orders and
+Release 0.6.0 founds 5 hospitals, 3 replicas and an answering-only hub, and gives orders and
 confirmations. Its hubs are upgraded one at a time while the client library asks, and orders are
 given at old and new hubs between the steps. It exits with 1 if anything is lost or refused wrongly.
 """
