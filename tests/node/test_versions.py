@@ -116,6 +116,31 @@ def test_old_settings_serve_through_restarts_until_an_epoch_takes_the_new(config
     assert len(snapshots.listed(config.data_dir)) == 1
 
 
+def in_a_bridge(config, changed):
+    """From `config` to `changed`. Hubs then name the outgoing version as the one in use."""
+    first, record = calibrated(config), config.data_dir / "in-use.toml"
+    served = ScorerVersions(changed)
+    record.unlink()
+    served.mark_in_use(first, fallback=served.fingerprints[-1])
+    watch(served, record.exists)
+    return served.fingerprints
+
+
+def test_both_of_a_bridges_settings_serve_through_a_further_change(config):
+    first, second = in_a_bridge(config, replace(config, scorer=PLUG_IN))
+    record = config.data_dir / "in-use.toml"
+    served = ScorerVersions(third := replace(config, scorer=PLUG_IN, min_patients=2))
+    assert {first, second} < set(served.fingerprints)
+    served.mark_in_use(second)
+    watch(served, lambda: first not in record.read_text())
+    assert ScorerVersions(third).fingerprints == (second, served.fingerprints[-1])
+
+
+def test_stricter_privacy_stops_both_of_a_bridges_settings(config):
+    both = in_a_bridge(config, replace(config, min_patients=4))
+    assert not set(both) & set(ScorerVersions(replace(config, min_patients=6)).fingerprints)
+
+
 @pytest.mark.parametrize(
     ("before", "after"),
     [
@@ -142,6 +167,12 @@ def test_the_saved_sample_of_settings_in_use_still_opens(config):
     [old] = ScorerVersions(replace(config, min_patients=3)).fingerprints
     shutil.copy(Path("tests/samples/in-use-1.toml"), config.data_dir / "in-use.toml")
     assert ScorerVersions(replace(config, min_patients=2)).fingerprints[0] == old
+
+
+def test_the_saved_sample_of_a_bridges_settings_still_opens(config):
+    earlier = [ScorerVersions(replace(config, min_patients=n)).fingerprints[0] for n in (3, 4)]
+    shutil.copy(Path("tests/samples/in-use-1-kept.toml"), config.data_dir / "in-use.toml")
+    assert set(earlier) < set(ScorerVersions(replace(config, min_patients=2)).fingerprints)
 
 
 def test_a_fallback_stays_until_the_hubs_give_it_up_and_mending_ends_no_serving_snapshot(config):

@@ -1,12 +1,14 @@
 """The scorer settings that the active epoch uses, kept on disk so that they outlast a change.
 
 Settings change only at a restart, and give the node a new fingerprint. With this file the node can
-go on serving the old ones until a calibration has taken up the new.
+go on serving the old ones until a calibration has taken up the new. It also has those of any other
+version that the hubs name, as they do during a bridge.
 """
 
 import logging
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -28,12 +30,20 @@ class _InUse(msgspec.Struct, frozen=True):
     support_step: int
     scorer: ScorerConfig
     fingerprint: str = ""  # from version 0.6.0
+    kept: tuple["_InUse", ...] = ()  # from version 0.7.0
 
 
-def record(config: NodeConfig, snapshot: Path | None, fingerprint: str) -> None:
-    """Saves these settings and this snapshot's name as the ones in use."""
-    name = snapshot.name if snapshot else ""
-    in_use = _InUse(1, name, config.min_patients, config.support_step, config.scorer, fingerprint)
+class Named(NamedTuple):
+    """A version of the scorer that the hubs name."""
+
+    config: NodeConfig
+    snapshot: Path | None
+    fingerprint: str
+
+
+def record(used: Named, kept: Sequence[Named] = ()) -> None:
+    """Saves the settings and the snapshots' names of the version in use, and of any other."""
+    config, in_use = used.config, replace(_stored(used), kept=tuple(map(_stored, kept)))
     make_folder(config.data_dir)
     # Private, since a plug-in's options may hold a password.
     write_durably(config.data_dir / _FILE_NAME, msgspec.toml.encode(in_use), private=True)
@@ -43,12 +53,7 @@ def recorded(config: NodeConfig) -> tuple[NodeConfig, str | None]:
     """The settings and the snapshot in use. Unless others may still serve, it gives `config`."""
     if (in_use := _read(config)) is None:
         return config, None
-    former = replace(
-        config,
-        min_patients=in_use.min_patients,
-        support_step=in_use.support_step,
-        scorer=in_use.scorer,
-    )
+    former = _settings(config, in_use)
     if former.scoring == config.scoring:
         return config, in_use.snapshot
     if _is_stricter(config, former):
@@ -69,9 +74,32 @@ def recorded(config: NodeConfig) -> tuple[NodeConfig, str | None]:
     return former, in_use.snapshot
 
 
+def kept(config: NodeConfig) -> list[tuple[NodeConfig, str]]:
+    """The other earlier settings that may still serve, each with its snapshot's name."""
+    in_use = _read(config)
+    others = ((_settings(config, each), each.snapshot) for each in (in_use.kept if in_use else ()))
+    return [
+        (former, name)
+        for former, name in others
+        if former.scoring != config.scoring and not _is_stricter(config, former)
+        if config.support_step <= former.support_step
+    ]
+
+
 def fingerprint(config: NodeConfig) -> str:
     """That which the recorded settings and snapshot gave, if it is known."""
     return in_use.fingerprint if (in_use := _read(config)) else ""
+
+
+def _stored(named: Named) -> _InUse:
+    config, name = named.config, named.snapshot.name if named.snapshot else ""
+    settings = config.min_patients, config.support_step, config.scorer
+    return _InUse(1, name, *settings, named.fingerprint)
+
+
+def _settings(config: NodeConfig, in_use: _InUse) -> NodeConfig:
+    floor, step = in_use.min_patients, in_use.support_step
+    return replace(config, min_patients=floor, support_step=step, scorer=in_use.scorer)
 
 
 def _read(config: NodeConfig) -> _InUse | None:

@@ -47,10 +47,15 @@ class _Version(NamedTuple):
     snapshot: Snapshot | None
     notes_until_s: int
 
+    @property
+    def named(self) -> in_use.Named:
+        return in_use.Named(self.config, self.scorer.snapshot, self.scorer.fingerprint)
+
 
 class _Key(NamedTuple):
-    is_current: bool  # or else it has the settings from before the last restart
+    is_current: bool  # or else it has settings from before the last restart
     snapshot: Snapshot | None  # a plug-in may have none
+    former: int = 0  # which of those
 
     @property
     def name(self) -> str:
@@ -75,16 +80,17 @@ class ScorerVersions:
         if config.corpus is not None:
             snapshots.ensure(config.data_dir, config.corpus, config.reading, excluded)
         self._keys = _on_disk(config.data_dir) or [_Key(True, None)]  # all that could be opened
-        self._former, name = in_use.recorded(config)
+        former, name = in_use.recorded(config)
         self._use = Use(name, unsure={each.name for each in self._keys})
-        if self._former is not config:
-            self._add_former(name or "")
+        self._formers: list[NodeConfig] = []
+        for each in [(former, name or "")] * (former is not config) + in_use.kept(config):
+            self._add_former(*each)
         self._versions: dict[_Key, _Version] = {}  # oldest first
         self._opening: dict[_Key, Future[_Version]] = {}
         self._failures: dict[_Key, _Failure] = {}
         self._doomed: set[_Key] = set()
         self._deleting = _Failure()
-        self._recorded: _Key | None = None
+        self._recorded: list[_Key] = []
         self._news = asyncio.Event()
         self._bars = Bars(excluded)
         self.hear_marks = self._bars.hear_marks
@@ -165,9 +171,10 @@ class ScorerVersions:
                     async with asyncio.timeout(until_next_look_s(_LOOK_AT_DISK_S)):
                         await self._news.wait()
 
-    def _add_former(self, name: str) -> None:
+    def _add_former(self, settings: NodeConfig, name: str) -> None:
         if same := [each for each in (*self._keys, _Key(True, None)) if each.name == name]:
-            self._keys.insert(0, same[0]._replace(is_current=False))
+            self._keys.insert(0, _Key(False, same[0].snapshot, len(self._formers)))
+            self._formers.append(settings)
         else:
             log.warning("the old settings can't serve after all: snapshot %s is gone", name)
 
@@ -234,7 +241,7 @@ class ScorerVersions:
         return begun
 
     def _settings(self, key: _Key) -> NodeConfig:
-        return self._config if key.is_current else self._former
+        return self._config if key.is_current else self._formers[key.former]
 
     def _is_plug_in(self, key: _Key) -> bool:
         return self._settings(key).scorer.factory != BUILT_IN_SCORER
@@ -275,16 +282,15 @@ class ScorerVersions:
         return outcomes
 
     async def _retire(self, unwanted: list[_Key]) -> None:
-        """Records the version in use, and then deletes what is not wanted, or was half deleted."""
-        for key in self._keys_of(self._use.fingerprint):
-            if key.name == self._use.name and key != self._recorded:
-                self._recorded, (scorer, config, *_) = key, self._versions[key]
-                try:
-                    await asyncio.to_thread(
-                        in_use.record, config, scorer.snapshot, scorer.fingerprint
-                    )
-                except OSError as error:
-                    log.warning("a change of settings will leave this node missing: %s", error)
+        """Records the versions in use, and then deletes what is not wanted, or was half deleted."""
+        used = [key for key in self._keys_of(self._use.fingerprint) if key.name == self._use.name]
+        keys = used[-1:] + self._keys_of(self._use.fallback)[-1:]
+        if used and keys != self._recorded:
+            self._recorded, (first, *others) = keys, (self._versions[key].named for key in keys)
+            try:
+                await asyncio.to_thread(in_use.record, first, others)
+            except OSError as error:
+                log.warning("a change of settings will leave this node missing: %s", error)
         self._keys = [e for e in self._keys if e not in unwanted or (e.is_current and e.snapshot)]
         has_more, self._doomed = not self._doomed.issuperset(unwanted), set(unwanted)
         doomed = [each.snapshot for each in unwanted if each.is_current and each.snapshot]
