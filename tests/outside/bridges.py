@@ -63,7 +63,9 @@ def rules_of(history, call):
 
 def bridged_sample(history):
     calls = filter(history.is_bridged, checks.sample(history))
-    return [call for call in calls if "bridged" in call["answer"]["trace"]][: checks.RECOMPUTED // 3]
+    return [call for call in calls if "bridged" in call["answer"]["trace"]][
+        : checks.RECOMPUTED // 3
+    ]
 
 
 def bridges_add_only_their_rules(history, seen):

@@ -102,7 +102,9 @@ def as_if_there_were_no_floor(history):
     for call in filter(history.is_guided, history.traced):
         answer = call["answer"]
         advised = [each for each in answer["answers"] if each["text"] in answer["trace"]["advised"]]
-        if checks.lacking_from_honest_set(history, call | {"answer": answer | {"answers": advised}}):
+        if checks.lacking_from_honest_set(
+            history, call | {"answer": answer | {"answers": advised}}
+        ):
             return [(vars(history), "traced", [call]), (answer, "answers", advised)]
     return []
 

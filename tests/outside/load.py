@@ -96,7 +96,9 @@ class Load:
         body["candidates"] = candidates
         call |= {"sent": time.monotonic(), "status": 0, "reply": {}}
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            async with self.request(call["hub"], "/v1/answers", self.profile["token"], body) as reply:
+            async with self.request(
+                call["hub"], "/v1/answers", self.profile["token"], body
+            ) as reply:
                 call["reply"], call["status"] = json.loads(await reply.read()), reply.status
         call["done"] = time.monotonic()
         self.out.write(msgspec.json.encode(call) + b"\n")

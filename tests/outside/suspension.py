@@ -85,13 +85,17 @@ def only_the_dark_are_suspended(history, seen):
     for call in sorted(history.answered, key=lambda call: call["done"]):
         epoch, names = call["answer"]["epoch"], set(call["answer"].get("suspended", ()))
         seen[f"{len(names)} suspended"] += 1
-        if names != history.suspended(epoch) or len(history.members(epoch)) - len(names) <= 3 * BUDGET:
+        if (
+            names != history.suspended(epoch)
+            or len(history.members(epoch)) - len(names) <= 3 * BUDGET
+        ):
             yield checks.brief(call)
         for name in names - known:
             dark_at = {
                 fault["hub"]
                 for fault in history.events["fault"]
-                if fault["name"] == name and fault["since"] + DARK_S - 1 < min(fault["at"], call["done"])
+                if fault["name"] == name
+                and fault["since"] + DARK_S - 1 < min(fault["at"], call["done"])
             }
             if call["done"] < allowed or len(dark_at) <= len(HUBS) // 2:
                 yield "not dark", name, checks.brief(call)

@@ -27,7 +27,10 @@ def readings_are_shown_and_true(history, seen):
     """The same at every hub. Only the words of "Negative for" and the like are marked absent."""
     first = {}
     for call in history.answered:
-        question, reading = history.heldout[call["index"]]["question"], call["answer"].get("reading")
+        question, reading = (
+            history.heldout[call["index"]]["question"],
+            call["answer"].get("reading"),
+        )
         seen["repeated"] += call["index"] in first
         if not reading or first.setdefault(call["index"], reading) != reading:
             yield "another reading", checks.brief(call)
@@ -51,8 +54,13 @@ def forgeries(history):
     leads = next(call for call in history.unproven if call["status"] == 200)
     refused = next(call for call in history.unproven if call["status"] == 422)
     yield unproven_questions_get_no_set, [(leads["reply"], "coverage", 0.95)]
-    yield unproven_questions_get_no_set, [(refused, "status", 200), (refused, "reply", leads["reply"])]
+    yield (
+        unproven_questions_get_no_set,
+        [(refused, "status", 200), (refused, "reply", leads["reply"])],
+    )
     yield unproven_questions_get_no_set, [(leads, "silent", set(range(BUDGET + 1)))]
-    denied = next(e for c in history.answered for e in c["answer"]["reading"] if e["mark"] == "absent")
+    denied = next(
+        e for c in history.answered for e in c["answer"]["reading"] if e["mark"] == "absent"
+    )
     yield readings_are_shown_and_true, [(denied, "mark", "present")]
     yield readings_are_shown_and_true, [(history.answered[0]["answer"], "reading", [])]

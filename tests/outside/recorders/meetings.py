@@ -45,7 +45,9 @@ def calibrated(rig, count, hub="hub-1"):
     """Once its bridge has ended, since a pruning would wait for that."""
     report = rig.calibrate(hub, count, is_open=True, force=True)
     assert report.get("outcome") == "acknowledged", report
-    assert until(lambda: not (epoch := served(rig, hub))["bridges"] and epoch["number"] >= report["epoch"])
+    assert until(
+        lambda: not (epoch := served(rig, hub))["bridges"] and epoch["number"] >= report["epoch"]
+    )
     return served(rig, hub)["number"]
 
 

@@ -158,7 +158,9 @@ class Served:
             due, served = self.kept(answer, epoch), set(texts(answer))
             is_exact = answer["exact"] and not answer.get("bridged")
             seen[call["service"], "exact" if is_exact else "contains"] += 1
-            if due - served or (is_exact and served.intersection(answer["trace"]["candidates"]) - due):
+            if due - served or (
+                is_exact and served.intersection(answer["trace"]["candidates"]) - due
+            ):
                 yield call["phase"], answer["answer_id"], due ^ served
 
     def retries_keep_the_first_set(self, seen):
@@ -254,7 +256,10 @@ class Served:
         for (hub, held), call in itertools.product(self.summaries.items(), self.answered()):
             if not any(each["since"] < call["done"] < each["at"] for each in losses):
                 seen[hub] += 1
-                if held.get(call["answer"]["answer_id"]) != (call["service"], texts(call["answer"])):
+                if held.get(call["answer"]["answer_id"]) != (
+                    call["service"],
+                    texts(call["answer"]),
+                ):
                     yield hub, call["phase"], call["answer"]["answer_id"]
 
     def list_summaries(self, hub):
