@@ -198,7 +198,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Testing the promises on real processes](fault-testing.md)
 - [Testing P6 under chaos](chaos-slack.md)
 - [Whole consortia under one seed](simulation.md)
-- [An independent check of the promises](independent-check.md), and [its verdicts on 0.6.0](promises-checked.md)
+- [An independent check of the promises](independent-check.md), and its verdicts on [0.6.0](promises-checked.md) and [0.7.0](promises-checked-070.md)
 - [Where the manual promises less than the brief](less-than-the-brief.md)
 - [A second reading of the bridge and of readiness](bridge-second-reading.md)
 - [Second attempts at wrong answers](second-attempts.md)

@@ -61,6 +61,7 @@ def set_forgeries(history):
     """For each check: the lists of (dictionary, key, false value) edits that it must notice."""
     sampled = checks.sample(history)
     small = [call for call in sampled if 1 < len(texts(call)) < len(history.offered(call))]
+    small = [call for call in small if set(texts(call)) - checks.advised(history, call)]
     whole = min(small, key=lambda call: (not call["answer"]["exact"], len(texts(call))))
     kept = whole["answer"]["answers"]
     extra = {"text": min(history.offered(whole) - set(texts(whole)))}
@@ -114,13 +115,14 @@ def order_forgeries(history):
     allowed = next(call for call in history.tries if call["status"] == 200)
     saved = {event["name"] for event in history.events["order"] if event["acknowledged"]}
     late = [call for call in history.tries if call["status"] == 401 and call["token"] in saved][-1]
-    shut = [call for call in history.traced if call["quarantined"]][-1]
-    name = min(shut["quarantined"])
     forgeries = {
         checks.revoked_tokens_stay_out: [[(late, "status", each)] for each in (200, 429)],
-        checks.distrusted_nodes_stay_out: [[(statuses(shut), name, "replied")]],
     }
     forgeries[checks.revoked_tokens_stay_out].append([(allowed, "status", 401)])
+    if any(event["action"] == "quarantine" for event in history.events["order"]):
+        shut = [call for call in history.traced if call["quarantined"]][-1]
+        name = min(shut["quarantined"])
+        forgeries[checks.distrusted_nodes_stay_out] = [[(statuses(shut), name, "replied")]]
     if "certificate_revoked_and_disks_lost" in history.played:
         revoked = next(call for call in history.traced if call["revoked"])
         orders = history.events["order"]
@@ -153,7 +155,7 @@ def other_forgeries(history):
     ways_out = history.chosen_mutes, history.discounted, history.left_behind, history.voteless
     ways_out += (history.suspended,)
     whole = (n for n in history.records if not any(each(n) for each in ways_out))
-    exact = history.records[min(whole, default=older)]
+    exact = [history.records[number] for number in sorted(whole)[:1]]
     highest = history.ranks.highest(last["epoch"], len(history.cases(last["epoch"], "cutoff")))
     window = events["window"][0]
     early = [call for call in library if window["since"] < call["sent"] < window["at"]]
@@ -170,7 +172,7 @@ def other_forgeries(history):
         checks.p1_epoch_settings: [
             [(record, "rank", highest + 1)],
             [(record, "rank", highest + 1), (record, "risk_parts", 1)],
-            [(exact, "rank", exact["rank"] - 3), (exact, "risk_parts", 10**4)],
+            *([(e, "rank", e["rank"] - 3), (e, "risk_parts", 10**4)] for e in exact),
             [(record, "rule", "spare-places")],
         ],
         checks.discounts_are_as_reported: [
@@ -193,7 +195,7 @@ def other_forgeries(history):
         ],
         checks.p3_holds_what_was_sent: [
             [(acknowledged, "chosen", acknowledged["chosen"][1:])],
-            [(history.records, 10**12, first)],
+            *[[(history.records, 10**12, first)]] * (len(history.acknowledged) > 1),
         ],
         checks.p4_order: [[(plain[-1]["answer"], "epoch", older)]],
         checks.p4_library_never_goes_back: [[(library[-1]["answer"], "epoch", older)]],

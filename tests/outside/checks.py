@@ -503,17 +503,19 @@ def p7_size_bound_holds(history, seen):
 
 
 def sets_are_in_order(history, seen):
-    """Advice first, precautions last, and else by the support without the 8 strongest, and text."""
+    """Advice first, precautions last, and else by the support without the 8 strongest, and text.
+
+    With a guide, what only a bridge's earlier rules keep comes last of all.
+    """
     for call in history.traced:
         live = history.inputs(call, history.groups(call, plain=True)[0], capped=False)[1]
         assured = history.by_text(call, np.sort(live, 0)[: len(live) - BUDGET].sum(0))
-        first = advised(history, call)
-        keys = [
-            (-1,)
-            if each["text"] in first
-            else (each["precaution"], -assured.get(each["text"], 0), each["text"])
-            for each in call["answer"]["answers"]
-        ]
+        first, keys = advised(history, call), []
+        own = verdicts(history, call) if first and history.is_bridged(call) else {}
+        for each in call["answer"]["answers"]:
+            text, is_earlier = each["text"], not own.get(each["text"], 1)
+            key = each["precaution"], is_earlier, -assured.get(text, 0), text
+            keys.append((-1,) if text in first else key)
         seen["sets"] += 1
         if keys != sorted(keys):
             yield keys[:8], brief(call)

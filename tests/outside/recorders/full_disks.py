@@ -115,7 +115,10 @@ def restarted_hub(rig, traffic):
 def most_hubs(rig, traffic, hubs):
     name, epoch = f"of-{len(hubs)}", epoch_of(rig, "hub-0")
     token = rig.issue(name, role="admin")
-    with full(rig, hubs), traffic.serving(f"{len(hubs)} hubs full"):
+    traffic.phase = f"{len(hubs)} hubs full"
+    # With no disk left, hubs answer only until the room that they had made is used up.
+    serving = traffic.serving(traffic.phase) if hubs != rig.hubs else contextlib.nullcontext()
+    with full(rig, hubs), serving:
         report = rig.calibrate("hub-0", force=True)
         held = holders(rig, report.get("epoch") or 0)
         is_sound = report.get("code") == "not_saved" or len(held) >= 2
