@@ -74,6 +74,7 @@ part chaos-answering chaos 20 $((seed + 4)) --answering-hubs 2
 part edges recorder edges "$seed"
 part meetings recorder meetings "$seed"
 part crossings recorder crossings "$seed"
+part additions recorder additions "$seed"
 part refused-lift recorder refused_lift_and_a_later_bar
 part upgrading outside_the_checkout recorder upgrading "${OLD_PYTHON:-}"
 part upgrading-orders outside_the_checkout recorder upgrading_orders "${OLD_PYTHON:-}"

@@ -124,7 +124,8 @@ class Traffic:
         codes = Counter((c["status"], c["code"]) for c in self.calls if c["hub"])
         codes += Counter((status, reply.get("code")) for *_, status, reply in self.writes)
         odd = [each for each in codes if each[0] not in (0, 200) and each[1] not in REFUSALS]
-        expect("R4 F2 refusals are documented", not odd, codes)
+        said = [(phase, reply) for _, phase, status, reply in self.writes if 400 <= status < 500]
+        expect("R4 F2 refusals are documented", not odd, [codes, said[:2]])
         for phase, since, until in self.windows:
             calls = [c for c in self.calls if not c["hub"] and since < c["sent"] < until - 1]
             found = Counter(call.get("code") for call in calls)
