@@ -162,7 +162,7 @@ def leads_until_diagnoses_prove_the_epoch(rig):
         reply = ask(rig, case, accept_unproven=True)
         early += "leads" not in reply
         sampled += [{"answer_id": reply["answer_id"], **case}] * reply["sampled"]
-        if len(sampled) == RUN + 20:
+        if len(sampled) == RUN * 3 // 2:  # A run starts at every 150th.
             break
     expect("C13 C21 drawn cases give only leads", not early and len(sampled) > RUN, len(sampled))
 
@@ -171,7 +171,8 @@ def leads_until_diagnoses_prove_the_epoch(rig):
         return rig.call("hub-1", "/v1/confirmations", body, token=rig.profile["token"])[0]
 
     def is_proven():
-        return "answers" in ask(rig, rig.heldout[0])
+        body = {"question": rig.heldout[0]["question"], "trace": True}  # so it is not sampled
+        return "answers" in rig.call("hub-0", "/v1/answers", body)[1]
 
     with ThreadPoolExecutor(8) as threads:
         codes = set(threads.map(confirm, sampled[::2]))
