@@ -1,8 +1,10 @@
 """A guide's freeze, its floor and its renewal, while hubs and nodes fail."""
 
+import asyncio
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +13,9 @@ from concordance import Client
 from concordance.client.errors import Refusal
 from concordance.hub.calibration import promoting
 from concordance.hub.cases import windows
+from concordance.hub.epochs.tables import Tables
 from concordance.hub.guide import shown, shown_file
+from concordance.hub.guide.spool import taught_from
 from concordance.hub.ledger import confirmations
 from concordance.lab.chaos.history import Fault
 from concordance.measure.load.recheck import recheck
@@ -81,6 +85,26 @@ def test_p1_no_node_sees_a_first_case_until_a_majority_has_the_guide(network, mo
         time.sleep(5)
         found = client.calibrate(first(network, guide=True)).guide
     assert found.is_used and (found.size, found.secret_cases) == (tried.size, 667 * 5 // 7)
+
+
+def test_a_calibration_that_is_interrupted_in_its_lesson_spends_no_secrecy(network, monkeypatch):
+    lessons, compute = [], Tables.compute
+
+    async def slowly(tables, work, *terms):
+        if work is taught_from:
+            lessons.append(work)
+            await asyncio.sleep(20)
+        return await compute(tables, work, *terms)
+
+    monkeypatch.setattr(Tables, "compute", slowly)
+    with ThreadPoolExecutor() as pool, network.client("hub-0") as client:
+        pool.submit(client.calibrate, first(network, guide=True))
+        eventually(lambda: lessons)
+        time.sleep(5)
+    with network.client("hub-1") as client:
+        found = client.calibrate(first(network, guide=True)).guide
+    assert len(lessons) == 2
+    assert found and (found.is_used, found.secret_cases) == (True, 667 * 5 // 7)
 
 
 def test_p8_sets_hold_the_floor_through_lies_a_muting_a_waiver_and_a_revert(network):

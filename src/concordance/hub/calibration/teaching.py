@@ -60,6 +60,7 @@ class Teaching:
         if isinstance(step, Lesson):
             is_at_stake |= (has_secrets := step.has_secrets)
             step = await self._taught(cases, step, partial(require_caller, abandoned))
+            require_caller(abandoned)  # or it would spend the secrecy that their next try needs
             if isinstance(step, Guide) and has_secrets:
                 shown.hold(step)
         if isinstance(step, str) and plan.request.new_guide:
