@@ -91,6 +91,24 @@ class _Unusable(Exception):
     """Its message completes "Left out drawn visits ..."."""
 
 
+def check_out(out: Path, sources: Sequence[Path]) -> None:
+    """Refuses a place where cases must not be written."""
+    check_new_file(out)
+    if any(each.is_dir() and out.resolve().is_relative_to(each.resolve()) for each in sources):
+        raise ConcordanceError(f"{out} would be read as notes; put it outside the sources' folders")
+
+
+def is_drawn(out: Path, kept: ExclusionsFile) -> bool:
+    """Whether the file is from a draw whose patients this node excludes."""
+    if not (out.exists() and (listing := _listing_of(out)).exists()):
+        return False
+    return read_exclusions(listing, "either").ids <= kept.found().ids
+
+
+def _listing_of(out: Path) -> Path:
+    return out.with_name(f"{out.name}.exclusions.json")
+
+
 def write_cases(
     data_dir: Path,
     sources: Sequence[Path],
@@ -107,10 +125,8 @@ def write_cases(
 
     Beside it goes all that the node then excludes, for the day when the node's disk is lost.
     """
-    check_new_file(out)
-    if any(each.is_dir() and out.resolve().is_relative_to(each.resolve()) for each in sources):
-        raise ConcordanceError(f"{out} would be read as notes; put it outside the sources' folders")
-    listing = out.with_name(f"{out.name}.exclusions.json")
+    check_out(out, sources)
+    listing = _listing_of(out)
     earlier_list = read_exclusions(listing, "either") if listing.exists() else Exclusions()
     omissions, cutter = Omissions(), CaseCutter(catalogue, words, options.sections_before_diagnosis)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:

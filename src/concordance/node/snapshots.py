@@ -9,6 +9,7 @@ import hashlib
 import logging
 import os
 import shutil
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,7 +20,7 @@ import numpy as np
 
 from concordance.durable import make_folder, sync_path, write_durably
 from concordance.errors import ConcordanceError
-from concordance.files.documents import ReadOptions, read_documents, source_files
+from concordance.files.documents import Document, ReadOptions, read_documents, source_files
 from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.files.references import Reference, read_references
@@ -131,10 +132,10 @@ def build(
         exclusions = earlier.plus(given)
         excluding = ExclusionFilter(exclusions, sources=True, vouched=options.lists_give_every_name)
         names = stored_names.StoredNames(excluding)
-        with _references_into(directory, reference, options, omissions) as (apart, references):
-            hearers = names.known_as, None, names.named_as, references
-            notes = apart.notes(read_documents(sources, options, omissions, directory, *hearers))
+        with ReferenceWriter(directory) as writer:
+            notes = _notes(sources, reference, options, omissions, directory, names, writer.add)
             write_snapshot(directory, names.meeting(excluding.apply(notes, omissions)), progress)
+            writer.finish()
         names.write(directory)
         date_notes(directory, notes_until_s)
         sizes = _sizes(directory)
@@ -172,24 +173,52 @@ def build(
     return listed(data_dir)[-1]
 
 
-@contextmanager
-def _references_into(
-    directory: Path, sources: Sequence[Path], options: ReadOptions, omissions: Omissions
-) -> Iterator[tuple[KeptApart, Callable[[Reference], None]]]:
-    """Indexes these, and any that the block finds among the notes that it indexes."""
-    files = [(source, path) for source in sources for path in source_files(source, omissions)]
-    with ReferenceWriter(directory) as writer:
-        apart = KeptApart()
+def rehearse(
+    data_dir: Path,
+    sources: Sequence[Path],
+    reference: Sequence[Path],
+    exclusions: Exclusions,
+    options: ReadOptions,
+    omissions: Omissions,
+) -> int:
+    """Reads all that `build` would, and keeps nothing. Returns how many notes are coded."""
+    excluding = ExclusionFilter(exclusions, sources=True, vouched=options.lists_give_every_name)
+    names, found = stored_names.StoredNames(excluding), Counter[str]()
 
-        def add(document: Reference) -> None:
-            apart.reference(document)
-            writer.add(document)
+    def count(document: Reference) -> None:
+        found[_REFERENCE] += 1
 
-        for document in read_references(files, omissions, options.columns):
-            add(document)
-        yield apart, add
-        apart.check()
-        writer.finish()
+    with locked(data_dir) as scratch:
+        notes = _notes(sources, reference, options, omissions, scratch, names, count)
+        kept = excluding.apply(notes, omissions)
+        found.update(_CODED if each.diagnoses else "documents" for each in kept)
+    if not found:
+        raise Collapse("the sources hold no document to index")
+    return found[_CODED]
+
+
+def _notes(
+    sources: Sequence[Path],
+    reference: Sequence[Path],
+    options: ReadOptions,
+    omissions: Omissions,
+    scratch: Path,
+    names: stored_names.StoredNames,
+    take: Callable[[Reference], None],
+) -> Iterator[Document]:
+    """Those of the sources. Every reference document goes to `take`, any among the notes too."""
+    files = [(source, path) for source in reference for path in source_files(source, omissions)]
+    apart = KeptApart()
+
+    def add(document: Reference) -> None:
+        apart.reference(document)
+        take(document)
+
+    for document in read_references(files, omissions, options.columns):
+        add(document)
+    hearers = names.known_as, None, names.named_as, add
+    yield from apart.notes(read_documents(sources, options, omissions, scratch, *hearers))
+    apart.check()
 
 
 def ensure(

@@ -74,6 +74,36 @@ def join(directory: Path, path: Path, proxy: str | None = None) -> tuple[str, Ve
     A node that is already in the folder keeps its settings and data.
     """
     invitation, name = _read_invitation(path)
+    old, config = _settings(directory, name, invitation, proxy)
+    make_folder(config.tls.key.parent, 0o700)
+    ticket = config.tls.key.with_name("invitation.pem")
+    write_file(ticket, invitation.ticket.encode(), private=True)
+    try:
+        config, verdict = _spend(TlsFiles(config.tls.authority, ticket, ticket), config, invitation)
+    except ConcordanceError as error:
+        raise ConcordanceError(f"no hub accepted {path}. {error}") from None
+    finally:
+        ticket.unlink()
+    _save(directory / NODE_CONFIG, old, config)
+    return name, verdict
+
+
+def prepare(directory: Path, path: Path, proxy: str | None = None) -> NodeConfig:
+    """The settings that `join` would write. It reaches no hub, and the invitation stays unspent.
+
+    A new node's are saved now, since its notes may need some changed before it joins.
+    """
+    invitation, name = _read_invitation(path)
+    old, config = _settings(directory, name, invitation, proxy)
+    if old is None:
+        _save(directory / NODE_CONFIG, old, config)
+    return config
+
+
+def _settings(
+    directory: Path, name: str, invitation: Invitation, proxy: str | None
+) -> tuple[NodeConfig | None, NodeConfig]:
+    """Any that the folder has, and those that it will have."""
     config_path, identity = directory / NODE_CONFIG, directory.resolve() / IDENTITY
     old = read_settings(config_path, NodeConfig) if config_path.exists() else None
     if old and (old.name, old.consortium.id) != (name, invitation.consortium.id):
@@ -88,22 +118,16 @@ def join(directory: Path, path: Path, proxy: str | None = None) -> tuple[str, Ve
         raise ConcordanceError(str(error)) from None
     if old and (kept := ExclusionsFile.of(old).path) != ExclusionsFile.of(config).path:
         raise ConcordanceError(f"first set `exclusions` in {config_path} to {kept}")
-    make_folder(identity.parent, 0o700)
-    ticket = identity.with_name("invitation.pem")
-    write_file(ticket, invitation.ticket.encode(), private=True)
-    try:
-        config, verdict = _spend(TlsFiles(config.tls.authority, ticket, ticket), config, invitation)
-    except ConcordanceError as error:
-        raise ConcordanceError(f"no hub accepted {path}. {error}") from None
-    finally:
-        ticket.unlink()
+    return old, config
+
+
+def _save(config_path: Path, old: NodeConfig | None, config: NodeConfig) -> None:
     if old is None:
         write_settings(config_path, config, private=config.has_password)
     elif config != old:
         if config.has_password and config.proxy != old.proxy:
             config_path.chmod(0o600)
         rewrite_settings(config_path, config)
-    return name, verdict
 
 
 def _spend(

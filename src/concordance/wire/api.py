@@ -367,6 +367,11 @@ class LabelledQuestion(_Answers, omit_defaults=True):
     findings: Findings | None = None  # as in an `AskRequest`
     phenopacket: Phenopacket | None = None  # likewise. Its diagnosis stands in for `answer`.
 
+    @property
+    def is_drawn(self) -> bool:
+        """Whether it bears a mark of `node cases`."""
+        return bool(self.fewest_words or self.draw_mark)
+
 
 class StoredCase(Struct, omit_defaults=True):
     """One of GET /v1/epochs/N/cases. Its id outlasts new labels and editions."""

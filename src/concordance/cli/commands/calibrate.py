@@ -15,10 +15,11 @@ from concordance.cli.app import (
     app,
 )
 from concordance.cli.commands.audit import moment_ms
-from concordance.cli.terminal import progress, say, say_json, say_table
+from concordance.cli.terminal import progress, say, say_json, say_table, warn
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
+    from concordance.cli.held_out import HeldOut
     from concordance.client.blocking import Client
     from concordance.wire.api import CalibrationReport, CalibrationRequest
     from concordance.wire.catalogue import Catalogue
@@ -33,9 +34,23 @@ _HEADLINES = {
 
 @app.command()
 def calibrate(
-    file: Annotated[
+    files: Annotated[
+        list[Path] | None,
+        typer.Argument(
+            metavar="[FILE]...",
+            help="Labelled questions, JSON Lines or CSV. Default: the stored ones.",
+        ),
+    ] = None,
+    # Checks the epoch in the same run. Off because the calibration then has a third fewer cases.
+    # Give it unless you have other cases for `evaluate`. See journal/one-command.md.
+    hold_out: Annotated[
         Path | None,
-        typer.Argument(help="Labelled questions, JSON Lines or CSV. Default: the stored ones."),
+        typer.Option(
+            metavar="FILE", help="Write a third of the cases here, and evaluate the epoch on them."
+        ),
+    ] = None,
+    report: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="With --hold-out: an HTML page of that.")
     ] = None,
     add: Annotated[
         Path | None,
@@ -173,10 +188,17 @@ def calibrate(
     from concordance.files.vocabularies import read_vocabulary
     from concordance.wire.api import LAST_MS, CalibrationRequest, ConfirmedRequest
 
-    if file and add:
+    if files and add:
         raise ConcordanceError("FILE replaces the stored questions and --add keeps them; give one")
     if vocabulary and no_vocabulary:
         raise ConcordanceError("give --vocabulary or --no-vocabulary, but not both")
+    if hold_out and not files:
+        raise ConcordanceError("--hold-out takes its cases from FILE, so name one")
+    if report and not hold_out:
+        raise ConcordanceError("--report is of the held-out cases, so it needs --hold-out")
+    named = [each.resolve() for each in (*(files or ()), hold_out) if each]
+    if twice := next((each for each in named if named.count(each) > 1), None):
+        raise ConcordanceError(f"{twice} is named twice")
     if not confirmed and (since or until or newest or arrive_regardless):
         raise ConcordanceError("that option is for confirmed cases, so it needs --confirmed")
     period = ConfirmedRequest(
@@ -185,7 +207,6 @@ def calibrate(
         newest,
         arrive_regardless,
     )
-    file = file or add
     request = CalibrationRequest(
         add=add is not None,
         default_candidates=read_candidates(candidates, header=header) if candidates else None,
@@ -215,10 +236,28 @@ def calibrate(
         if extra:
             _, conditions = _answers(request, client)
             request.extra_questions = read(extra, None, conditions).questions
-        if file:
-            labelled = read(file, *_answers(request, client))
-            request.questions, repeats = labelled.questions, labelled.repeats
+        if files := [add] if add else files:
+            answers = _answers(request, client)
+            labelled = [read(each, *answers) for each in files]
+            request.questions = [case for each in labelled for case in each.questions]
+            repeats = sum(each.repeats for each in labelled)
+        held = _hold_out(request, hold_out, report) if hold_out else None
         run_calibration(client, request, profile, repeats, as_json=as_json)
+        if held and not trial:
+            held.evaluate(
+                client, profile, allow_named_diagnoses=allow_named_diagnoses, as_json=as_json
+            )
+
+
+def _hold_out(request: "CalibrationRequest", path: Path, report: Path | None) -> "HeldOut":
+    """Takes them out of the request."""
+    from concordance.cli.held_out import HeldOut
+    from concordance.measure.holding_out import divide
+
+    request.questions, cases = divide(request.questions or [])
+    (held := HeldOut(cases, path, report)).check()
+    warn(f"Calibrating on {len(request.questions):,} cases, and holding out {len(cases):,}.")
+    return held
 
 
 def run_calibration(

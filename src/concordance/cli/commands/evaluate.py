@@ -46,14 +46,10 @@ def evaluate(
     from concordance.client.blocking import Client
     from concordance.measure.asked_questions import read_for_epoch, require_same_catalogue
     from concordance.measure.evaluation import asking, verdicts
-    from concordance.measure.evaluation.report import may_replace, render
+    from concordance.measure.evaluation.report import render
 
-    if report and (report.is_dir() or not report.parent.is_dir()):
-        raise ConcordanceError(f"--report {report}: not a file in a folder that exists")
-    if report and report.resolve() == file.resolve():
-        raise ConcordanceError(f"--report {report} would overwrite the questions")
-    if report and not may_replace(report):
-        raise ConcordanceError(f"--report {report} exists and is not a report; name another file")
+    if report:
+        check_report(report, file)
     with Client.from_profile(profile, service) as client:
         labelled = read_for_epoch(
             client, file, with_lists, allow_named_diagnoses, skips_lacking=True
@@ -76,6 +72,18 @@ def evaluate(
         say(*verdicts.on_leads(found))
     if not (found.answered or found.leads):
         raise ConcordanceError(f"no question was answered: {found.first_refusal}")
+
+
+def check_report(report: Path, questions: Path) -> None:
+    """Refuses a place where the report could not be written, or would replace something else."""
+    from concordance.measure.evaluation.report import may_replace
+
+    if report.is_dir() or not report.parent.is_dir():
+        raise ConcordanceError(f"--report {report}: not a file in a folder that exists")
+    if report.resolve() == questions.resolve():
+        raise ConcordanceError(f"--report {report} would overwrite the questions")
+    if not may_replace(report):
+        raise ConcordanceError(f"--report {report} exists and is not a report; name another file")
 
 
 def _say_findings(found: "Evaluation") -> None:

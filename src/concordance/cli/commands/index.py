@@ -1,7 +1,6 @@
 """`concordance node init`, `node index` and `node cases`, which decide whom a node indexes."""
 
 import calendar
-import dataclasses
 import time
 from dataclasses import replace
 from datetime import date, timedelta
@@ -20,6 +19,7 @@ if TYPE_CHECKING:
     from concordance.files.exclusions import Exclusions
     from concordance.files.plain import Columns
     from concordance.node.config import NodeConfig
+    from concordance.wire.catalogue import Catalogue
 
 _FARTHEST_BEHIND_UTC_S = 12 * 3600  # a note's day may be that of any zone
 _OPENING_S = 1800.0  # a plug-in may embed every note
@@ -58,6 +58,28 @@ ExcludeNotes = Annotated[
 Exclude = Annotated[
     list[Path] | None, Option(help="A file of both kinds of id. None may name one of each.")
 ]
+Reference = Annotated[
+    list[Path] | None,
+    Option(
+        metavar="PATH",
+        help="Documents that are about no patient, such as guidelines. No floor guards them.",
+    ),
+]
+# Lets confirmed cases of those days join a calibration. Off because not all notes have dates.
+# Give it when the export leaves out the newest notes. See journal/indexed-patients.md.
+LagDays = Annotated[
+    int, Option(min=0, max=3_650, help="State that the sources have no note of the last N days.")
+]
+CasesCatalogue = Annotated[
+    Path | None, Option(metavar="FILE", help="The consortium's, which gives codes their names.")
+]
+Count = Annotated[
+    int | None, Option(min=1, help="Patients to draw. Default: 200, or a fifth if fewer.")
+]
+Words = Annotated[
+    int, Option(min=1, help="Words to keep of each case. Hubs refuse shorter questions.")
+]
+USUAL_WORDS = 32
 
 
 @node_app.command()
@@ -82,7 +104,7 @@ def init(
     with witnessed(settings, warn), snapshots.locked(kept.data_dir):
         if not any(lists := (exclude_patients, exclude_notes, exclude)):
             kept.require_current()
-        kept.write(exclusions := kept.found().plus(_listed(*lists)), is_everyone=any(lists))
+        kept.write(exclusions := kept.found().plus(listed_ids(*lists)), is_everyone=any(lists))
     say(f"The node excludes {exclusions.named:,} ids, which it keeps in {kept.path.name}.")
 
 
@@ -90,13 +112,7 @@ def init(
 def index(
     config: Config,
     sources: Annotated[list[Path] | None, typer.Argument(help=_SOURCES)] = None,
-    reference: Annotated[
-        list[Path] | None,
-        Option(
-            metavar="PATH",
-            help="Documents that are about no patient, such as guidelines. No floor guards them.",
-        ),
-    ] = None,
+    reference: Reference = None,
     exclude_patients: ExcludePatients = None,
     exclude_notes: ExcludeNotes = None,
     exclude: Exclude = None,
@@ -110,12 +126,7 @@ def index(
     diagnoses_column: DiagnosesColumn = None,
     quotes: Quotes = None,
     skip_without_patient: SkipWithoutPatient = False,
-    # Lets confirmed cases of those days join a calibration. Off because not all notes have dates.
-    # Give it when the export leaves out the newest notes. See journal/indexed-patients.md.
-    lag_days: Annotated[
-        int,
-        Option(min=0, max=3_650, help="State that the sources have no note of the last N days."),
-    ] = 0,
+    lag_days: LagDays = 0,
     # Off by default: see `allow_shrink` in node/snapshots.py.
     allow_shrink: Annotated[
         bool,
@@ -146,13 +157,9 @@ def index(
         raise typer.BadParameter("name the sources of notes, or give --reference")
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
-    options = _reading(settings, columns, quotes, skip_without_patient)
-    if until_s := lag_days and int(time.time()) - 86_400 * lag_days:
-        days = (date(*zone(until_s)[:3]) for zone in (time.gmtime, time.localtime))
-        options = dataclasses.replace(options, last_day=(last := max(days)))
-        midnight = (last + timedelta(1)).timetuple()  # since a note of any hour of that day passes
-        until_s = int(min(calendar.timegm(midnight) + _FARTHEST_BEHIND_UTC_S, time.time()))
-    exclusions = _listed(exclude_patients, exclude_notes, exclude)
+    options = read_options(settings, columns, quotes, skip_without_patient)
+    options, until_s = lagging(options, lag_days)
+    exclusions = listed_ids(exclude_patients, exclude_notes, exclude)
     omissions = Omissions()
     try:
         with (
@@ -196,15 +203,9 @@ def cases(
     config: Config,
     sources: Sources,
     out: Annotated[Path, Option(metavar="FILE", help="The new file, in JSON Lines.")],
-    catalogue: Annotated[
-        Path | None, Option(metavar="FILE", help="The consortium's, which gives codes their names.")
-    ] = None,
-    count: Annotated[
-        int | None, Option(min=1, help="Patients to draw. Default: 200, or a fifth if fewer.")
-    ] = None,
-    words: Annotated[
-        int, Option(min=1, help="Words to keep of each case. Hubs refuse shorter questions.")
-    ] = 32,
+    catalogue: CasesCatalogue = None,
+    count: Count = None,
+    words: Words = USUAL_WORDS,
     id_column: IdColumn = "id",
     text_column: TextColumn = "text",
     patient_column: PatientColumn = None,
@@ -214,37 +215,46 @@ def cases(
     header: HeaderOption = None,
 ) -> None:
     """Draw labelled cases from coded visits, for review, and exclude their patients."""
-    from concordance.files.catalogue import read_catalogue
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
     from concordance.node.config import NodeConfig
-    from concordance.node.exclusions_file import ExclusionsFile
-    from concordance.node.first_cases import write_cases
-    from concordance.node.witnesses import witnessed
-    from concordance.wire.catalogue import Catalogue
 
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
-    options = _reading(settings, columns, quotes, skip_without_patient)
-    conditions = Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
-    kept, paths = ExclusionsFile.of(settings), _paths(sources)
-    with witnessed(settings, warn):
-        write_cases(
-            settings.data_dir,
-            paths,
-            out,
-            options,
-            conditions,
-            count,
-            say,
-            words,
-            kept,
-            settings.name,
-        )
+    options = read_options(settings, columns, quotes, skip_without_patient)
+    draw(settings, sources, out, options, conditions_in(catalogue, header), count, words)
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
         "`concordance node index` runs again, and until then it takes no part in a calibration."
     )
+
+
+def conditions_in(catalogue: Path | None, header: bool | None) -> "Catalogue | None":
+    """The catalogue for a draw, if one is named."""
+    from concordance.files.catalogue import read_catalogue
+    from concordance.wire.catalogue import Catalogue
+
+    return Catalogue(read_catalogue(catalogue, header=header)) if catalogue else None
+
+
+def draw(
+    settings: "NodeConfig",
+    sources: list[Path],
+    out: Path,
+    options: "ReadOptions",
+    conditions: "Catalogue | None",
+    count: int | None,
+    words: int,
+) -> None:
+    """Writes the cases, and says what to do before they are sent."""
+    from concordance.node.exclusions_file import ExclusionsFile
+    from concordance.node.first_cases import write_cases
+    from concordance.node.witnesses import witnessed
+
+    kept, paths = ExclusionsFile.of(settings), _paths(sources)
+    with witnessed(settings, warn):
+        terms = conditions, count, say, words, kept, settings.name
+        write_cases(settings.data_dir, paths, out, options, *terms)
     say(
         "These cases will leave the hospital: the hubs store them, and every hospital sees their "
         "text. Read each one first, and take out whatever could identify a patient."
@@ -255,7 +265,7 @@ def cases(
     )
 
 
-def _listed(*files: list[Path] | None) -> "Exclusions":
+def listed_ids(*files: list[Path] | None) -> "Exclusions":
     """The lists of patients, of notes and of either."""
     from concordance.files.exclusions import Exclusions, read_exclusions
 
@@ -269,11 +279,23 @@ def _listed(*files: list[Path] | None) -> "Exclusions":
     return exclusions
 
 
-def _reading(
+def read_options(
     settings: "NodeConfig", columns: "Columns", quotes: bool | None, skips: bool
 ) -> "ReadOptions":
+    """The node's settings, with what the command's options say of these sources."""
     options = replace(settings.reading, columns=columns, quoted=quotes)
     return replace(options, without_patient="skip") if skips else options
+
+
+def lagging(options: "ReadOptions", lag_days: int) -> "tuple[ReadOptions, int]":
+    """With the last day that a note may have, and the Unix time of its end. With no lag, 0."""
+    if not lag_days:
+        return options, 0
+    until_s = int(time.time()) - 86_400 * lag_days
+    last = max(date(*zone(until_s)[:3]) for zone in (time.gmtime, time.localtime))
+    midnight = (last + timedelta(1)).timetuple()  # since a note of any hour of that day passes
+    until_s = int(min(calendar.timegm(midnight) + _FARTHEST_BEHIND_UTC_S, time.time()))
+    return replace(options, last_day=last), until_s
 
 
 def _paths(sources: list[Path]) -> list[Path]:

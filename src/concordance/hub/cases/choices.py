@@ -245,7 +245,7 @@ def cases_of(
 
 
 def _is_drawn(row: LabelledQuestion, stored_ids: set[str]) -> bool:
-    return bool(row.fewest_words or row.draw_mark) or row.lasting_id in stored_ids
+    return row.is_drawn or row.lasting_id in stored_ids
 
 
 def _as_catalogue(listed: Iterable[str]) -> Catalogue:

@@ -1,0 +1,87 @@
+"""`calibrate --hold-out`: the cases that a calibration does without, and its evaluation on them."""
+
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from concordance.cli.commands.evaluate import check_report, evaluate
+from concordance.cli.terminal import say, warn
+from concordance.client.blocking import Client
+from concordance.durable import write_durably
+from concordance.errors import ConcordanceError
+from concordance.wire.api import EpochSummary, LabelledQuestion
+
+_LOOK_S = 0.5
+_NOTHING_PROVEN = (
+    "No coverage is proven, and no figure here shows any: {}. Until then, hubs refuse every "
+    "question as `not_proven`, and give only leads, to callers who ask for those."
+)
+
+
+@dataclass(frozen=True)
+class HeldOut:
+    """The cases, and the files that they and their report go to."""
+
+    cases: list[LabelledQuestion]
+    path: Path
+    report: Path | None
+
+    def check(self) -> None:
+        """Call it before the calibration. A file is replaced only if that loses none of it."""
+        if not self.cases:
+            raise ConcordanceError("the cases are too few to hold any out")
+        if self.path.is_dir() or not self.path.parent.is_dir():
+            raise ConcordanceError(f"--hold-out {self.path}: not a file in a folder that exists")
+        earlier = self.path.read_bytes().splitlines() if self.path.exists() else []
+        if not set(_encoded(self.cases).splitlines()).issuperset(earlier):
+            raise ConcordanceError(
+                f"--hold-out would write over {self.path}, which has other cases; name a new file. "
+                "To check the epoch on cases that you held out yourself, run `concordance evaluate`"
+            )
+        if self.report:
+            check_report(self.report, self.path)
+
+    def evaluate(
+        self, client: Client, profile: Path | None, *, allow_named_diagnoses: bool, as_json: bool
+    ) -> None:
+        """Call it once the epoch is active. Drawn cases never count toward its coverage."""
+        tell, epoch = warn if as_json else say, _past_its_bridge(client)
+        cases = [each for each in self.cases if epoch.unproven or not each.is_drawn]
+        if not cases:
+            raise ConcordanceError("the epoch is active, but no typed case is left to check it on")
+        write_durably(self.path, _encoded(cases), private=True)
+        tell("")
+        tell(f"Asking the {len(cases):,} held-out cases, which are in {self.path}.")
+        evaluate(
+            self.path,
+            self.report,
+            with_lists=not epoch.conditions,  # as in the calibration
+            allow_named_diagnoses=allow_named_diagnoses,
+            accept_unproven=bool(epoch.unproven),
+            as_json=as_json,
+            service=client.profile.service,
+            profile=profile,
+        )
+        if epoch.unproven:
+            tell(_NOTHING_PROVEN.format(epoch.unproven))
+            if self.report:
+                tell(f"So {self.report} was not written.")
+
+
+def _past_its_bridge(client: Client) -> EpochSummary:
+    """A bridge also keeps the last epoch's sets, which would flatter this one's coverage."""
+    has_said = False
+    while (epoch := client.summary()) and epoch.bridges:
+        if not has_said:
+            warn("Waiting about a minute, until sets no longer hold those of the last epoch too.")
+            has_said = True
+        time.sleep(_LOOK_S)
+    if not epoch:
+        raise ConcordanceError("no epoch is active to evaluate; see `concordance status`")
+    return epoch
+
+
+def _encoded(cases: list[LabelledQuestion]) -> bytes:
+    return msgspec.json.Encoder().encode_lines(cases)
