@@ -6,7 +6,9 @@ SOURCES := pyproject.toml setup.py constraints.txt $(shell find src -name '*.[ch
 # Or every test worker would compile its plug-ins again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-all test-load lint
+.PHONY: install demo test test-all test-load lint
+
+install: .venv/.product
 
 demo: .venv/.product
 	$(BIN)/concordance demo

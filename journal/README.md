@@ -164,6 +164,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Provisioning: plain files, and the same steps for tests](provisioning.md)
 - [CDS Hooks as a command, and files of questions](cds-command.md)
 - [Joining by invitation](invitations.md)
+- [One command for a hospital, and one for the operator](one-command.md)
 - [A role that only reads, and one screen](operators-screen.md)
 - [Reasons that liars can't write](reasons.md)
 

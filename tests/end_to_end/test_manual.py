@@ -26,6 +26,7 @@ from tests.clusters import at_length, eventually
 MANUAL = Path(__file__).parents[2] / "docs" / "operator.md"
 HUBS = ["hub0", "hub1", "hub2"]
 HOSPITALS = ["mercy", *(f"county-{number}" for number in range(6))]
+SETTLING_S = 600  # every hospital indexes its notes meanwhile
 PRELUDE = f"""set -e
 concordance() {{ "{sys.executable}" -P -m concordance "$@"; }}
 scp() {{ target="${{!#}}"; cp "${{@:1:$#-1}}" "../${{target/.example.org://}}"; }}
@@ -59,7 +60,9 @@ class Hosts:
         return f"=127.0.0.1,link_listen=127.0.0.1:{link},http_listen=0.0.0.0:{http}"
 
     def _run(self, host, script):
-        script, *service = re.split(r"^concordance ((?:hub|node) run .*)\n", script, flags=re.M)
+        script, *service = re.split(
+            r"^concordance ((?:hub run|node join) .*)\n", script, flags=re.M
+        )
         command = ["bash", "-c", PRELUDE + script]
         done = subprocess.run(command, cwd=self.root / host, capture_output=True, text=True)
         assert done.returncode == 0, f"{host}:\n{script}\n{done.stdout}\n{done.stderr}"
@@ -75,6 +78,7 @@ class Hosts:
 
     def settled(self):
         """What the manual tells the operator to wait for."""
+        assert all(service.running for service in self.services), f"see the logs in {self.root}"
         return not self.services or all(
             isinstance(status, Status)
             and status.voting
@@ -89,8 +93,10 @@ def hand_out_data(root):
         shutil.move(notes, root / name / "notes.jsonl")
         patient = re.search(r'"patient":"(.*?)"', (root / name / "notes.jsonl").read_text())[1]
         (root / name / "labelled-patients.txt").write_text(f"{patient}\n")
-    for name in ("calibration.jsonl", "heldout.jsonl", "catalogue.jsonl"):
-        shutil.move(root / "workload" / name, root / "operator")
+    shutil.move(root / "workload/catalogue.jsonl", root / "operator")
+    (root / "operator/cases").mkdir()
+    shutil.move(root / "workload/calibration.jsonl", root / "operator/cases/north.jsonl")
+    shutil.move(root / "workload/heldout.jsonl", root / "operator/cases/south.jsonl")
 
 
 @pytest.mark.long
@@ -101,7 +107,7 @@ def test_the_manual_leads_from_nothing_to_a_calibrated_consortium(tmp_path):
         hand_out_data(tmp_path)
         for block in set_up:
             hosts.follow(block)
-            eventually(hosts.settled)
+            eventually(hosts.settled, SETTLING_S)
         assert [len(status.epoch.members) for status in hosts.statuses()] == [7] * 3
         assert (tmp_path / "operator" / "report.html").exists()
         assert "heart block" in hosts.output  # the manual's first question gets a set
