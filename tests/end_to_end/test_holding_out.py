@@ -88,6 +88,7 @@ def test_bad_input_is_refused_before_any_calibration(shared_cluster, tmp_path):
         ((ash, "--hold-out", birch), "has other cases"),
         ((ash, "--hold-out", ash), "named twice"),
         ((ash, "./ash.jsonl"), "named twice"),
+        ((".", "--hold-out", "held.jsonl"), "in a folder that is named"),
         ((ash, "cut.jsonl", "--hold-out", "held.jsonl"), "cut.jsonl"),
         ((ash, "--hold-out", "absent/held.jsonl"), "folder that exists"),
         ((ash, "--hold-out", "held.jsonl", "--report", birch), "is not a report"),

@@ -1,5 +1,6 @@
 """`concordance calibrate`."""
 
+from collections import Counter
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -197,8 +198,10 @@ def calibrate(
     if report and not hold_out:
         raise ConcordanceError("--report is of the held-out cases, so it needs --hold-out")
     named = [each.resolve() for each in (*(files or ()), hold_out) if each]
-    if twice := next((each for each in named if named.count(each) > 1), None):
-        raise ConcordanceError(f"{twice} is named twice")
+    counts = Counter(named)
+    for each in named:
+        if counts[each] > 1 or counts.keys() & each.parents:
+            raise ConcordanceError(f"{each} is named twice, or is in a folder that is named too")
     if not confirmed and (since or until or newest or arrive_regardless):
         raise ConcordanceError("that option is for confirmed cases, so it needs --confirmed")
     period = ConfirmedRequest(
