@@ -495,6 +495,9 @@ def test_only_a_hubs_origin_may_call_and_only_what_the_page_needs(cluster):
     own = cluster.urls["hub-0"]
     assert allowed("/v1/answers", own) == own
     assert allowed("/v1/tokens", own) is None
+    assert allowed("/v1/services/wards/answers", own) == own
+    assert allowed("/v1/services/wards/calibrations", own) is None
+    assert allowed("/v1/services/wards", own) is None
     for other in ("null", "https://ehr.test", own[:-1], own + "0", own.replace("https", "http")):
         assert allowed("/v1/answers", other) is None
 

@@ -6,6 +6,7 @@ providers', which are public.
 
 import html
 import json
+import re
 from collections.abc import Callable, Mapping, Sequence
 from importlib.resources import files
 from pathlib import PurePath
@@ -32,6 +33,7 @@ _CALLED_PATHS = (
     "/v1/confirmations",
     "/v1/confirmation-revisions",
 )
+_IN_A_SERVICE = re.compile("^/v1/services/[^/]+/")
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _REPLY_HEADERS = {"Access-Control-Expose-Headers": f"Retry-After, {CALL_HEADER}"}
 _ID_HEADERS = f"{CALL_HEADER}, {QUESTION_HEADER}"
@@ -83,7 +85,8 @@ class Page:
 
     def cross_origin_headers(self, head: Head) -> Mapping[str, str]:
         """Empty, unless the request is one that the page makes, and comes from a hub's origin."""
-        if head.path in _CALLED_PATHS or head.path.startswith("/v1/confirmations/"):
+        path = _IN_A_SERVICE.sub("/v1/", head.path)
+        if path in _CALLED_PATHS or head.path.startswith("/v1/confirmations/"):
             for origin in map(_origin_of, self._hub_urls()):
                 if origin == head.headers["origin"]:
                     more = _PREFLIGHT_HEADERS if head.method == "OPTIONS" else _REPLY_HEADERS
