@@ -224,6 +224,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Synthetic data that stays hard](synthetic-data.md)
 - [Reading the hub and the node against what they rely on](code-review.md)
 - [The hub's layout](hub-layout.md)
+- [Tracing that shows nothing of a patient](tracing.md)
 - [Splitting the lab](lab-layout.md)
 - [A manual with one page for each reader](manual.md)
 - [An attempt to break invitations, the node's short path and the users' tools](breaking-invitations-and-the-node.md)

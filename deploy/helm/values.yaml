@@ -24,6 +24,9 @@ storage:
 resources:
   requests: {cpu: "2", memory: 4Gi}
 
+# Such as OTEL_TRACES_SAMPLER, for a hub.toml with `spans_to`.
+env: []
+
 nodeSelector: {}
 tolerations: []
 affinity: {}

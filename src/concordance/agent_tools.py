@@ -18,6 +18,7 @@ from concordance.client.errors import Refusal
 from concordance.errors import ConcordanceError
 from concordance.reading.findings import Finding
 from concordance.version import __version__
+from concordance.wire import spans
 from concordance.wire.api import Answer, AnswerOrLeads, Leads
 
 _Result = dict[str, Any]
@@ -89,17 +90,23 @@ def make_server(client: AsyncClient, *, accept_unproven: bool = False) -> Server
     async def call_tool(_: object, call: types.CallToolRequestParams) -> types.CallToolResult:
         if (tool := tools.get(call.name)) is None:
             raise MCPError(types.INVALID_PARAMS, f"the tools are {' and '.join(tools)}")
-        try:
-            return _result(await tool.run(msgspec.convert(call.arguments or {}, tool.arguments)))
-        except Refusal as refusal:
-            problem = msgspec.to_builtins(refusal.problem)
-        except (ConcordanceError, msgspec.ValidationError) as error:
-            problem = {"code": getattr(error, "code", "invalid_request"), "detail": str(error)}
-        return _result({"refused": _REFUSED, **problem}, is_error=True)
+        with spans.serving(f"tools/call {call.name}", call.meta or {}) as span:
+            span.set_attributes({"mcp.method.name": "tools/call", "gen_ai.tool.name": call.name})
+            try:
+                given = msgspec.convert(call.arguments or {}, tool.arguments)
+                return _result(await tool.run(given))
+            except Refusal as refusal:
+                problem = msgspec.to_builtins(refusal.problem)
+            except (ConcordanceError, msgspec.ValidationError) as error:
+                problem = {"code": getattr(error, "code", "invalid_request"), "detail": str(error)}
+            spans.note_failure(span, problem["code"])
+            return _result({"refused": _REFUSED, **problem}, is_error=True)
 
-    return Server(
+    server: Server[Any] = Server(
         "concordance", version=__version__, on_list_tools=list_tools, on_call_tool=call_tool
     )
+    server.middleware.clear()  # the SDK's own spans record an error's words
+    return server
 
 
 async def serve(client: AsyncClient, *, accept_unproven: bool) -> None:

@@ -27,6 +27,23 @@ def test_the_ids_change_nothing_else(unsent, ids, after):
     assert usual == read_by(parsing.HeadParser().feed, text)
 
 
+@pytest.mark.parametrize("after", [b"", b"tracestate: a=1\r\n", b" b\r\n", b"Traceparent: 0\r\n"])
+@pytest.mark.parametrize("parent", [b"00-ab-cd-01", b"00-ab cd", b"", b"0\x00"])
+def test_a_trace_changes_nothing_else(parent, after):
+    text = START + IDS % (b"q", b"c") + b"traceparent: %s\r\n" % parent + after + b"\r\n"
+    usual = read_by(lambda buffer: parsing.take_usual_head(buffer)[0], text)
+    assert usual == read_by(parsing.HeadParser().feed, text)
+
+
+def test_heads_that_differ_only_in_their_trace_are_parsed_once():
+    parsing._whole_head.cache_clear()
+    for each in b"1", b"2", b"3":
+        text = START + IDS % (each, each) + b"traceparent: 00-%s\r\n\r\n" % each
+        head, _ = parsing.take_usual_head(bytearray(text))
+        assert head.headers["traceparent"] == f"00-{each.decode()}"
+    assert parsing._whole_head.cache_info().misses == 1
+
+
 def test_heads_that_differ_only_in_their_ids_are_parsed_once():
     parsing._whole_head.cache_clear()
     for each in b"1", b"2", b"3":

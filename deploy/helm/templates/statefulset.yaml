@@ -29,6 +29,7 @@ spec:
         - name: hub
           image: {{ .Values.image | quote }}
           args: [hub, run, /kit/hub.toml, --log-json]
+          env: {{- toYaml .Values.env | nindent 12 }}
           ports:
             {{- range $name, $port := .Values.ports }}
             - {name: {{ $name }}, containerPort: {{ $port }}}

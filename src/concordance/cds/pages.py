@@ -18,6 +18,7 @@ from concordance.cds.bundles import joined, next_page
 from concordance.cds.fhir import MALFORMED, Resource, UnreadableChart
 from concordance.cds.observations import CATEGORIES
 from concordance.errors import ConcordanceError
+from concordance.wire import spans
 
 log = logging.getLogger(__name__)
 
@@ -95,12 +96,15 @@ def _on_server(server: URL, link: str) -> URL:
 async def _fetch(
     session: aiohttp.ClientSession, url: URL, kind: str, tls: ssl.SSLContext | bool
 ) -> Json:
-    async with session.get(url, allow_redirects=False, raise_for_status=True, ssl=tls) as response:
-        body = bytearray()
-        async for piece in response.content.iter_any():
-            body += piece
-            if len(body) > MOST_BYTES:
-                raise ValueError("too large")
+    headers, body = dict[str, str](), bytearray()
+    with spans.calling("GET", str(url.origin()), headers) as span:
+        async with session.get(url, headers=headers, allow_redirects=False, ssl=tls) as response:
+            spans.note_status(span, response.status, fails_from=400)
+            response.raise_for_status()
+            async for piece in response.content.iter_any():
+                body += piece
+                if len(body) > MOST_BYTES:
+                    raise ValueError("too large")
     resource: Json = json.loads(body)
     if resource["resourceType"] != kind:
         raise ValueError("another resource")

@@ -21,6 +21,7 @@ from concordance.cds.trust import Ehr, Untrusted
 from concordance.cds.used_tokens import CannotRemember
 from concordance.client.asynchronous import AsyncClient
 from concordance.hub.refusal import HubRefusal
+from concordance.wire import spans
 
 log = logging.getLogger(__name__)
 
@@ -31,6 +32,8 @@ SERVICE = {
     "description": "Diagnoses to consider, from the records of the consortium's hospitals.",
     "prefetch": PREFETCH,
 }
+_HOOK = f"/cds-services/{SERVICE['id']}"
+_ALLOWED_HEADERS = ", ".join(("Authorization", "Content-Type", *spans.HEADERS))
 
 
 def make_app(
@@ -55,6 +58,15 @@ def make_app(
         return web.json_response({"services": [SERVICE]})
 
     async def call(request: web.Request) -> web.Response:
+        # Repeated headers are one list, which a `tracestate` may be and a `traceparent` may not.
+        given = {each: ",".join(request.headers.getall(each, ())) for each in spans.HEADERS}
+        with spans.serving(f"POST {_HOOK}", given) as span:
+            span.set_attributes({"http.request.method": "POST", "http.route": _HOOK})
+            response = await reply_to(request)
+            spans.note_status(span, response.status, fails_from=500)
+            return response
+
+    async def reply_to(request: web.Request) -> web.Response:
         try:
             body = await request.json()
             how: dict[str, Any] = {"accept_unproven": accept_unproven}
@@ -71,7 +83,7 @@ def make_app(
 
     app = web.Application(client_max_size=MOST_BYTES)
     app.router.add_get("/cds-services", discover)
-    app.router.add_post(f"/cds-services/{SERVICE['id']}", call)
+    app.router.add_post(_HOOK, call)
     _allow_only(app, origins)
     if ehr:
         _trust_only(app, ehr)
@@ -96,7 +108,7 @@ def _allow_only(app: web.Application, origins: Sequence[str]) -> None:
         if origin in origins:
             response.headers["Access-Control-Allow-Origin"] = origin
             response.headers["Access-Control-Allow-Methods"] = "GET, POST"
-            response.headers["Access-Control-Allow-Headers"] = "Authorization, Content-Type"
+            response.headers["Access-Control-Allow-Headers"] = _ALLOWED_HEADERS
 
     app.middlewares.append(check_origin)
     app.router.add_options("/cds-services{rest:.*}", preflight)

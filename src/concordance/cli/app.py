@@ -53,6 +53,10 @@ UnprovenOption = Annotated[  # off by default: see `accept_unproven` in wire/api
     bool,
     typer.Option("--accept-unproven", help="Take leads, which claim nothing, for `not_proven`."),
 ]
+SpansOption = Annotated[  # off by default: see `spans_to` in hub/config.py
+    str | None,
+    typer.Option("--spans-to", metavar="URL", help="Send OpenTelemetry spans to this collector."),
+]
 NamedDiagnosesOption = Annotated[
     bool,
     typer.Option(

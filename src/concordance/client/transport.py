@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import socket
 import ssl
+import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -65,6 +66,18 @@ class Transport:
 
     async def exchange(self, url: str, request: Request) -> Reply:
         """The reply's status and body. It sets no time limit: callers watch the hub instead."""
+        # A program that has not loaded OpenTelemetry has no trace, and is spared loading it.
+        # A probe has no token, and serves every call that waits.
+        if "opentelemetry.trace" not in sys.modules or not request.token:
+            return await self._exchange(url, request, {})
+        from concordance.wire import spans
+
+        with spans.calling(request.method, url, trace := dict[str, str]()) as span:
+            status, body = await self._exchange(url, request, trace)
+            spans.note_status(span, status, fails_from=400)
+            return status, body
+
+    async def _exchange(self, url: str, request: Request, trace: dict[str, str]) -> Reply:
         session = self._session()
         if url not in self._routes:
             self._routes[url] = _proxy_options(url), Pacer()
@@ -80,7 +93,7 @@ class Transport:
                 request.method,
                 url + request.path,
                 data=request.body,
-                headers=_headers(request) | {CALL_HEADER: call},
+                headers=_headers(request) | {CALL_HEADER: call, **trace},
                 allow_redirects=False,
                 **proxy,
             ) as response:

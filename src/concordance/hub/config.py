@@ -102,6 +102,10 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # The most child processes that a busy hub starts to use more cores: see answering/helpers.py.
     # None: two fewer than its cores, and at most 6.
     helpers: Annotated[int, Meta(ge=0, le=64)] | None = None
+    # Sends a span for each request to this OTLP collector. Off because it needs the `tracing`
+    # extra, and costs the event loop time. Turn it on to see hubs in callers' traces, with a
+    # sampler if the hub is busy. See journal/tracing.md.
+    spans_to: str | None = None
     tls: TlsFiles
     consortium: Consortium
     tokens: tuple[TokenEntry, ...] = ()

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from concordance.cli.app import ProfileOption, group
+from concordance.cli.app import ProfileOption, SpansOption, group
 from concordance.cli.terminal import say_json, warn
 from concordance.errors import ConcordanceError
 
@@ -59,6 +59,7 @@ def serve(
         str | None,
         typer.Option(metavar="NAME", help="Ask this one. Default: the one that `cds cases` names."),
     ] = None,
+    spans_to: SpansOption = None,
     profile: ProfileOption = None,
 ) -> None:
     """Serve the `patient-view` hook. Its service needs a catalogue or a default list."""
@@ -69,6 +70,7 @@ def serve(
     from concordance.cds.service import make_app
     from concordance.client.asynchronous import AsyncClient
     from concordance.files.streams import read_text
+    from concordance.wire.spans import start_tracing
 
     if (ehr != "") + behind_gateway + sign_on != 1:
         raise typer.BadParameter("say who checks callers: --ehr, --behind-gateway or --sign-on")
@@ -88,6 +90,7 @@ def serve(
         served = make_app(client, origin or (), wait, days, sign_on, trusted, pem, accept_unproven)
     except (ssl.SSLError, TypeError):
         raise ConcordanceError(f"{authority} is no certificate in PEM") from None
+    start_tracing("concordance-cds", spans_to)
     web.run_app(served, host=host, port=port, ssl_context=tls, print=None)
 
 

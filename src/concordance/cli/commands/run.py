@@ -29,6 +29,10 @@ def run_hub(config: Config, log_json: LogJson = False) -> None:
     live = read_settings(config, HubConfig, keeps_links=True)
     renewed = {name: getattr(live, name) for name in ("tls", "http_certificate", "http_key")}
     settings = replace(read_settings(config, HubConfig), **renewed)
+    if settings.spans_to:
+        from concordance.wire.spans import start_tracing
+
+        start_tracing("concordance-hub", settings.spans_to)
     run_service(lambda stopping: run(settings, stopping))
 
 

@@ -29,7 +29,7 @@ _HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 # As the client writes them. They are new in every question.
 _IDS = re.compile(
     rf"\r\n(?:{UNSENT_HEADER}: ([\w.,-]+)\r\n)?{QUESTION_HEADER}: ([\w.-]+)"
-    rf"\r\n{CALL_HEADER}: (\w+)(?=\r\n[\w\r])".encode()
+    rf"\r\n{CALL_HEADER}: (\w+)(?:\r\ntraceparent: ([\w-]+))?(?=\r\n[\w\r])".encode()
 )
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 
@@ -130,6 +130,10 @@ def take_usual_head(buffer: bytearray) -> tuple[Head, int] | None:
     headers = {QUESTION_HEADER: ids[2].decode(), CALL_HEADER: ids[3].decode(), **head.headers}
     if ids[1]:
         headers.setdefault(UNSENT_HEADER, ids[1].decode())
+    if ids[4]:
+        if "traceparent" in headers:  # two make a list, which is no valid one
+            return _whole_head(text), end
+        headers["traceparent"] = ids[4].decode()
     return replace(head, headers=headers), end
 
 

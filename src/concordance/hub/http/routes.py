@@ -198,6 +198,10 @@ class Routes:
 
     def _guarded(self, methods: str, path: str, role: Need, endpoint: Endpoint) -> _Route:
         counting = "revisions" if path.endswith("-revisions") else "requests"
+        if self._hub.config.spans_to:
+            from concordance.hub.http.tracing import traced
+
+            endpoint = traced(endpoint, path, answers=path == _ANSWERS)
 
         async def saving(request: ReceivedRequest, token: TokenEntry) -> Response:
             return await disk.unless_hung(self._hub.config.name, endpoint(request, token))
