@@ -15,6 +15,7 @@ from concordance.files.copies import originals
 from concordance.files.phenopackets import as_row, as_rows, files_at
 from concordance.files.rows import NULLS, CsvRows, is_json, json_objects, split_cell
 from concordance.files.streams import UnreadableFile, error_at, read_text
+from concordance.files.typography import respeller
 from concordance.reading.findings import Finding
 from concordance.reading.identifiers import identifiers_in, objection_to_identifiers
 from concordance.reading.phenopackets import Phenopacket, with_packet
@@ -135,13 +136,14 @@ def read_questions(
         None if default_candidates is None else {_fold(each): each for each in default_candidates}
     )
     questions: list[LabelledQuestion] = []
+    respelled = respeller(catalogue) if catalogue else str
     groups: dict[str, str] = {}
     identifying: dict[tuple[Path, int], str] = {}  # why hubs would refuse each of these lines
     for file, line, row in _rows_at(path):
         try:
             if row.phenopacket and row.answer is None:
                 row.answer = row.phenopacket.answer(partial(_is_in, catalogue))
-            row.answer = renamed(str(row.answer).strip())
+            row.answer = renamed(respelled(str(row.answer).strip()))
             question = _checked(row, defaults, catalogue, keeps_lacking, as_written)
         except ValueError as error:
             raise error_at(file, line, error) from None
