@@ -1,5 +1,6 @@
 """Spans from real processes, as OpenTelemetry's SDK sends them to a collector on loopback."""
 
+import asyncio
 import json
 import subprocess
 import sys
@@ -183,11 +184,12 @@ def test_an_agents_trace_goes_on_with_or_without_spans_of_its_own(cluster, colle
         assert (await agent.call_tool("ask", {SECRET: 1})).is_error
         assert not (await agent.call_tool("ask", asked, meta={"traceparent": 7})).is_error
         meta = {"traceparent": f"00-{trace}-{PARENT}-01"}
-        return fields_of(await agent.call_tool("ask", asked, meta=meta))["answer_id"]
+        answer_id = fields_of(await agent.call_tool("ask", asked, meta=meta))["answer_id"]
+        sought = {"concordance.answer_id": answer_id}
+        return await asyncio.to_thread(collector.chain, len(own) + 1, **sought)
 
-    answer_id = as_an_agent(cluster.profile, act, *["--spans-to", collector.url] * records)
     own = [("concordance-mcp", "tools/call ask"), ("concordance-mcp", "POST")] * records
-    chain = collector.chain(len(own) + 1, **{"concordance.answer_id": answer_id})
+    chain = as_an_agent(cluster.profile, act, *["--spans-to", collector.url] * records)
     assert steps(chain) == [*own, ("concordance-hub", "POST /v1/answers")]
     assert (chain[0]["trace"], chain[0]["parent"]) == (trace, PARENT)
     assert not collector.has_seen(SECRET)

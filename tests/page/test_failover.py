@@ -7,7 +7,7 @@ from concordance import Client
 from concordance.files.catalogue import read_catalogue
 from concordance.wire.api import CalibrationRequest, Issuer
 from tests.clusters import calibrate, eventually, labelled
-from tests.page.stage import ask, confirm, first_rows, https_cluster, names, open_form, start
+from tests.page.stage import ask, confirm, https_cluster, names, start, texts
 from tests.providers import provider
 
 
@@ -47,11 +47,12 @@ def test_another_hub_answers_and_confirms_under_their_name_in_any_service(page, 
     cluster.kill("hub-0")
     page.get_by_label("Service").select_option(service)
     ask(page, case.question)
+    page.get_by_role("button", name="Confirm the diagnosis").click()
+    answer_id = page.locator("#answer-id").input_value()
+    assert "hub-1-" in answer_id or "hub-2-" in answer_id
     with Client.from_profile(cluster.profile) as client:
-        expected = client.ask(case.question, service=service)
-        expect(names(page, "supported")).to_have_text(first_rows(expected))
-        answer_id = open_form(page, case.question)
-        assert not answer_id.startswith("hub-0")
+        shown = names(page, "supported").all_text_contents()
+        assert shown and set(shown) <= set(texts(client.explain(answer_id).answers))
         expect(confirm(page, case.answer)).to_contain_text(f"Saved: {case.answer}")
         assert client.confirmation(answer_id).answer.text == case.answer
 
