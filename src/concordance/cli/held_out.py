@@ -15,8 +15,8 @@ from concordance.wire.api import EpochSummary, LabelledQuestion
 
 _LOOK_S = 0.5
 _NOTHING_PROVEN = (
-    "No coverage is proven, and no figure here shows any: {}. Until then, hubs refuse every "
-    "question as `not_proven`, and give only leads, to callers who ask for those."
+    "No coverage is proven, so these figures say nothing of live questions. Until typed cases or "
+    "confirmed diagnoses prove an epoch, hubs give no sets, and only leads to those who ask."
 )
 
 
@@ -65,7 +65,7 @@ class HeldOut:
             profile=profile,
         )
         if epoch.unproven:
-            tell(_NOTHING_PROVEN.format(epoch.unproven))
+            tell(_NOTHING_PROVEN)
             if self.report:
                 tell(f"So {self.report} was not written.")
 

@@ -94,7 +94,9 @@ def join(
         lagged, _ = steps.lagging(options, lag_days)
         coded = _rehearse(settings, notes, reference, steps.listed_ids(*lists), lagged)
         if draw_cases and not coded:
-            raise ConcordanceError("no note has a coded diagnosis, so no case can be drawn")
+            raise ConcordanceError(
+                "no note has a coded diagnosis to draw a case from; leave out --draw-cases"
+            )
         _spend(directory, invitation, proxy)
         settings = _settings(directory, invitation, proxy)  # a hub's address may have changed
         if _is_new(settings):
