@@ -67,3 +67,5 @@ trial, calibration and evaluation of 4,000 took 34 s. Most of each is the nodes'
   looks for its caller once more after the lesson. The same interrupts then gave 3.9.
 - **The tutorial's attack made sets smaller**, 1.80 against 1.87, when it asked the cases that `--hold-out` had written. A scripted liar attacks only the questions of
   a workload's `heldout.jsonl`, whose answers it is told. The tutorial asks those.
+- **The operator's page did not get shorter.** It was thought to repeat the reference and the guarantees. Only 17 of its sentences share over 42% of their words with one on another
+  page, and most of those say what a command is for. A cut would have to drop limits and steps, so none was made.
