@@ -167,6 +167,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [One command for a hospital, and one for the operator](one-command.md)
 - [A role that only reads, and one screen](operators-screen.md)
 - [Reasons that liars can't write](reasons.md)
+- [What to check next, and what must not be missed](checks.md)
 
 ## Speed
 

@@ -1,4 +1,4 @@
-"""The tools that an agent gets over the Model Context Protocol: `ask` and `confirm`.
+"""The tools that an agent gets over the Model Context Protocol: `ask`, `checks` and `confirm`.
 
 An agent reads only what a tool returns. So every result says in words what it promises, and a
 refusal is an error, which no agent can take for an empty set.
@@ -23,6 +23,11 @@ from concordance.wire.api import Answer, AnswerOrLeads, Leads
 
 _Result = dict[str, Any]
 
+_ADVICE = (
+    "`checks` is advice, with no guarantee. `answers` is the first set, only reordered, so its "
+    "promise stands: "
+)
+_REMEMBERED = 1_000  # sets
 _REFUSED = "The call was refused. This is not an empty set, and it rules nothing out."
 
 
@@ -39,6 +44,17 @@ class Ask(Struct, forbid_unknown_fields=True):
         list[str] | None,
         Meta(description="Only filters the set, unless the consortium has no catalogue"),
     ] = None
+
+
+class CheckNext(Struct, forbid_unknown_fields=True):
+    """Names the findings that would best tell a set's conditions apart, and which way each points.
+
+    Once any are known, call it again with all of them as `learned`, to reorder that same set. Do
+    that in place of a new `ask`, whose promise would not hold after this advice.
+    """
+
+    answer_id: Annotated[str, Meta(description="From a recent `ask` of this server")]
+    learned: Annotated[list[Finding], Meta(description="Each marked present or absent")] = []
 
 
 class Confirm(Struct, forbid_unknown_fields=True):
@@ -61,6 +77,7 @@ class _Tool(NamedTuple):
 
 def make_server(client: AsyncClient, *, accept_unproven: bool = False) -> Server[Any]:
     """A server whose tools use the client's token."""
+    sets: dict[str, Answer] = {}  # so that an agent can't follow up another set than it was given
 
     async def ask(given: Ask) -> _Result:
         found = await client.ask(
@@ -71,7 +88,19 @@ def make_server(client: AsyncClient, *, accept_unproven: bool = False) -> Server
             details=True,
             accept_unproven=accept_unproven,
         )
+        if isinstance(found, Answer):
+            sets[found.answer_id] = found
+            if len(sets) > _REMEMBERED:
+                del sets[next(iter(sets))]
         return {"promise": promise_of(found), **msgspec.to_builtins(found)}
+
+    async def checks(given: CheckNext) -> _Result:
+        if (answer := sets.get(given.answer_id)) is None:
+            raise ConcordanceError("`answer_id` names none of the sets that `ask` gave lately")
+        found = await client.checks(answer, given.learned)
+        advice = {"checks": found.checks, "unweighed": found.unweighed}
+        same = msgspec.to_builtins(found.reordered(answer))
+        return {"promise": _ADVICE + promise_of(answer), **advice, **same}
 
     async def confirm(given: Confirm) -> _Result:
         confirmed = await client.confirm(
@@ -81,6 +110,7 @@ def make_server(client: AsyncClient, *, accept_unproven: bool = False) -> Server
 
     tools = {
         "ask": _Tool(Ask, ask, types.ToolAnnotations(destructive_hint=False)),
+        "checks": _Tool(CheckNext, checks, types.ToolAnnotations(read_only_hint=True)),
         "confirm": _Tool(Confirm, confirm, types.ToolAnnotations(idempotent_hint=True)),
     }
 
@@ -89,7 +119,7 @@ def make_server(client: AsyncClient, *, accept_unproven: bool = False) -> Server
 
     async def call_tool(_: object, call: types.CallToolRequestParams) -> types.CallToolResult:
         if (tool := tools.get(call.name)) is None:
-            raise MCPError(types.INVALID_PARAMS, f"the tools are {' and '.join(tools)}")
+            raise MCPError(types.INVALID_PARAMS, f"the tools are {', '.join(tools)}")
         with spans.serving(f"tools/call {call.name}", call.meta or {}) as span:
             span.set_attributes({"mcp.method.name": "tools/call", "gen_ai.tool.name": call.name})
             try:
@@ -138,6 +168,7 @@ def _remarks(answer: Answer) -> list[tuple[object, str]]:
         (answer.not_excluded, "The conditions in `not_excluded` can't be ruled out either."),
         (answer.whole_strata, "No condition of the `whole_strata` is ruled out."),
         (answer.unusual, "This question is unlike the calibration's, so its set may mean little."),
+        (not all(e.understood for e in answer.reading), "Some of `reading` was not `understood`."),
         (answer.unread, "The hospitals were not given the parts in `unread`."),
     ]
 

@@ -37,7 +37,7 @@ def test_an_agent_gets_the_set_with_its_promise_and_confirms_it(make_cluster):
 
     async def act(agent):
         tools = {each.name: each for each in (await agent.list_tools()).tools}
-        assert tools.keys() == {"ask", "confirm"}
+        assert tools.keys() == {"ask", "checks", "confirm"}
         assert "identify the patient" in tools["ask"].description
         schema = tools["ask"].input_schema
         jsonschema.validate(asked | {"findings": [{"text": "fever", "mark": "absent"}]}, schema)
@@ -62,6 +62,24 @@ def test_an_agent_gets_the_set_with_its_promise_and_confirms_it(make_cluster):
     assert confirmed["covered"] == (case.answer in kept)
 
 
+def test_an_agent_reorders_only_a_set_that_it_was_given(shared_cluster):
+    async def act(agent):
+        for case in labelled(shared_cluster):
+            asked = {"question": case.question, "candidates": list(case.candidates)}
+            first = fields_of(await agent.call_tool("ask", asked))
+            named = {"answer_id": first.get("answer_id", "")}
+            if checks := fields_of(await agent.call_tool("checks", named)).get("checks"):
+                break
+        learned = [{"text": each["finding"], "mark": "absent"} for each in checks]
+        assert (await agent.call_tool("checks", {"answer_id": "another"})).is_error
+        return first, fields_of(await agent.call_tool("checks", named | {"learned": learned}))
+
+    first, after = as_an_agent(shared_cluster.profile, act)
+    assert after["answer_id"] == first["answer_id"] and after["unweighed"] == []
+    assert sorted(after["answers"], key=str) == sorted(first["answers"], key=str)
+    assert "no guarantee" in after["promise"] and first["promise"] in after["promise"]
+
+
 def test_a_refusal_is_an_error_and_has_no_set(shared_cluster):
     listed = list(labelled(shared_cluster)[0].candidates)
     calls = [
@@ -74,7 +92,7 @@ def test_a_refusal_is_an_error_and_has_no_set(shared_cluster):
     ]
 
     async def act(agent):
-        with pytest.raises(mcp.MCPError, match="ask and confirm"):
+        with pytest.raises(mcp.MCPError, match="ask, checks, confirm"):
             await agent.call_tool("calibrate", {})
         return [await agent.call_tool("ask", arguments) for arguments, _, _ in calls]
 

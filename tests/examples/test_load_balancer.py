@@ -168,6 +168,7 @@ def test_it_passes_the_page_and_confirmations_but_never_repeats_a_write(balanced
             # The operator's screen is for the hubs' own URLs.
             assert (await send(path="/operator.html"))[0] == 403
             assert (await send(path="/v1/reasons"))[0] != 403
+            assert (await send(path="/v1/checks"))[0] != 403
             page = [path for path in PAGE_PATHS if not path.startswith("/operator")]
             for path in (*page, "/v1/confirmation-revisions", "/v1/confirmations/hub-0-1-2"):
                 assert (await send(path=path))[0] != 403, path

@@ -12,7 +12,7 @@ from playwright.sync_api import expect
 
 from concordance import Client
 from concordance.files.catalogue import read_catalogue
-from concordance.wire.api import STATUSES, TokenRequest
+from concordance.wire.api import STATUSES, Finding, TokenRequest
 from concordance.wire.catalogue import Condition
 from tests.clusters import at_length, calibrate, labelled
 from tests.page.stage import (
@@ -126,6 +126,64 @@ def test_what_must_not_be_missed_comes_first_and_no_list_hides_it_silently(page)
     expect(page.locator("#headline")).to_have_text("2 conditions to consider")
     paste(page, MOUTH)
     expect(page.locator("#outcome")).to_contain_text(f"must not be missed: {COLI}.")
+
+
+def test_what_is_learnt_reorders_the_same_set_and_asks_no_new_question(page, client, cluster):
+    def followed(answer):
+        checks = client.checks(answer).checks if 2 <= len(answer.answers) <= 20 else []
+        learned = [Finding(each.finding, "absent") for each in checks[:1]]
+        return checks, client.checks(answer, learned).reordered(answer).answers
+
+    for question in (each.question for each in labelled(cluster)):
+        checks, after = followed(answer := client.ask(question, details=True))
+        if (expected := texts(in_groups(after))) != texts(in_groups(answer.answers)):
+            break
+    ask(page, question)
+    expect(names(page, "supported")).to_have_count(len(after))
+    before, sent = names(page, "supported").all_text_contents(), []
+    page.on("request", lambda each: sent.append(each.url.rpartition("/")[2]))
+    page.get_by_role("button", name="What should I check next?").click()
+    expect(page.locator("#to-check b")).to_have_text([each.finding for each in checks])
+    expect(page.locator("#to-check li").first).to_contain_text(f"for: {checks[0].speaks_for[0]}")
+    page.get_by_role("button", name=f"{checks[0].finding} is absent", exact=True).click()
+    expect(names(page, "supported")).to_have_text(expected)
+    expect(page.locator("#supported .bar")).to_have_count(0)
+    waiting = page.locator("#to-check b").all_text_contents()[: len(checks) - 1]
+    assert waiting == [each.finding for each in checks[1:]]
+    expect(page.locator("#record")).to_be_visible()
+    page.get_by_role("button", name=f"Undo {checks[0].finding}").click()
+    expect(names(page, "supported")).to_have_text(before)
+    assert before != expected and sorted(before) == sorted(expected) and set(sent) == {"checks"}
+
+
+def test_no_reply_about_checks_changes_the_set_and_a_refusal_leaves_it(page):
+    reply_with(page, made_up_answer(answers=[kept("gout"), kept("flu"), kept("mumps")]))
+    check = {"finding": "<b>rash</b>", "speaks_for": ["flu"], "speaks_against": []}
+    advice = {"epoch": 1, "order": ["flu", "invented"], "checks": [check], "unweighed": []}
+    page.route("**/v1/checks", lambda route: route.fulfill(json=advice))
+    ask(page, "fever")
+    page.get_by_role("button", name="What should I check next?").click()
+    present = page.get_by_role("button", name="<b>rash</b> is present")
+    expect(present).to_be_visible()
+    refusal = {"status": 422, "json": {"code": "invalid_request"}}
+    page.route("**/v1/checks", lambda route: route.fulfill(**refusal), times=1)
+    present.click()
+    expect(page.locator("#checks")).to_contain_text("could not take")
+    expect(page.locator("#learned")).to_have_count(0)
+    present.click()
+    expect(page.locator("#learned")).to_contain_text("<b>rash</b>: present")
+    expect(names(page, "supported")).to_have_text(["flu", "gout", "mumps"])
+    ask(page, "cough")
+    expect(names(page, "supported")).to_have_text(["gout", "flu", "mumps"])
+    expect(page.locator("#learned")).to_have_count(0)
+
+
+def test_what_was_not_understood_is_named(page):
+    unclear = {"text": "MS", "mark": "present", "understood": False, "may_mean": ["a", "b"]}
+    reply_with(page, made_up_answer(reading=[{"text": "cough", "mark": "present"}, unclear]))
+    ask(page, "cough, MS")
+    expect(page.locator("#not-understood")).to_contain_text("“MS”, which may mean a or b.")
+    expect(page.locator("#reading .unknown button")).to_have_text(["MS"])
 
 
 def test_reasons_come_on_request_and_a_refusal_of_them_leaves_the_set(page, client, case):

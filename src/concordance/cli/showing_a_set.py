@@ -1,9 +1,10 @@
 """How `concordance ask` prints a set, and its reasons."""
 
 from concordance.cli.terminal import say, say_table
-from concordance.wire.api import Answer, KeptCandidate, Leads, NotExcluded, Reasons
+from concordance.wire.api import Answer, Checks, KeptCandidate, Leads, NotExcluded, Reasons
 from concordance.wire.sections import line_in_words, sections_of, sections_outside
 
+_GRAVE = " (must not be missed)"
 _READ_AS = {
     "present": "present",
     "past": "past",
@@ -21,6 +22,10 @@ def say_reading(answer: Answer | Leads) -> None:
     for mark, label in _READ_AS.items():
         if mark in by_mark:
             say(f"Read as {label}: {'; '.join(by_mark[mark])}")
+    for each in answer.reading:
+        if not each.understood:
+            doubt = f", which may mean {' or '.join(each.may_mean)}" if each.may_mean else ""
+            say(f"Not understood: {each.words}{doubt}")
     for text in answer.unread:
         say(f"Not read: {text}")
     say()
@@ -32,7 +37,7 @@ def say_set(answer: Answer) -> None:
 
     def name(each: KeptCandidate) -> str:
         star = " *" * (is_shorter and each.shortlisted)
-        return each.text + star + " (must not be missed)" * each.must_not_miss
+        return each.text + star + _GRAVE * each.must_not_miss
 
     lines = [line for section in sections_of(answer.answers).values() for line in section]
     rows = [(assured(line[0]), line_in_words(line, name)) for line in lines]
@@ -64,6 +69,29 @@ def say_reasons(reasons: Reasons) -> None:
         say(f"Candidates with no reason that enough hospitals agree on: {rest}")
     if reasons.unweighed:
         say(f"Not weighed: {'; '.join(reasons.unweighed)}")
+
+
+def say_checks(found: Checks) -> None:
+    """Each finding, and which way it points."""
+    if not found.checks:
+        return say("Nothing to check next: too few labelled cases have these conditions.")
+    say("To tell these apart, check next. This is advice, with no guarantee.")
+    for each in found.checks:
+        say(f"  {each.finding}")
+        for label, names in (("for", each.speaks_for), ("against", each.speaks_against)):
+            if names:
+                say(f"    if present, {label}: {'; '.join(names)}")
+    return None
+
+
+def say_reordered(answer: Answer) -> None:
+    """With no support, since that is of the first question."""
+    say(f"The same set as answer {answer.answer_id}, reordered. Any of these may be the answer.")
+    for each in answer.answers:
+        say(f"  {each.text}{_GRAVE * each.must_not_miss}{' (precaution)' * each.precaution}")
+    if answer.whole_catalogue:
+        say("Nothing else in the catalogue is ruled out either.")
+    say_not_excluded(answer.not_excluded)
 
 
 def assured(kept: KeptCandidate) -> str:

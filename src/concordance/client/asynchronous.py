@@ -244,6 +244,19 @@ class AsyncClient:
     async def _reasons(self, lane: Lane, request: Request) -> api.Reasons:
         return await lane.hubs.ask(request, api.Reasons, 1 + 10 * self._slowest_answer_s)
 
+    async def checks(
+        self, answer: api.Answer, learned: Sequence[api.Finding] = (), *, token: str | None = None
+    ) -> api.Checks:
+        """What to check next. Give the first answer each time, with all that was learnt since.
+
+        The result's `reordered(answer)` is the same set, in the light of that.
+        """
+        conditions = [each.text for each in answer.answers[: api.MAX_CANDIDATES]]
+        body = _encode({"conditions": conditions, "reading": answer.reading, "learned": [*learned]})
+        path = self._in(answer.service, "/v1/checks")
+        request = Request("POST", path, self._token_or(token), body, reply=api.Checks)
+        return decode(await self._hubs.any(request), api.Checks)
+
     async def ask_all(
         self,
         questions: Iterable[Question],

@@ -282,6 +282,7 @@ class Client:
 
         return self._run(self._client.calibrate(request, news.put, service=service), follow)
 
+    checks = _blocking(AsyncClient.checks)
     confirm = _blocking(AsyncClient.confirm)
     confirmation = _blocking(AsyncClient.confirmation)
     erase_confirmation = _blocking(AsyncClient.erase_confirmation)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from concordance.reading.findings import Finding as Finding
 from concordance.reading.findings import as_question
@@ -18,6 +18,7 @@ from concordance.wire.cohorts import Cohort
 MAX_QUESTION_CHARACTERS = 20_000
 MAX_CANDIDATES = 1_000
 MAX_CANDIDATE_CHARACTERS = 1_000
+MAX_LEARNED = 100
 MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
@@ -306,6 +307,47 @@ class Reasons(Struct):
     epoch: int
     conditions: list[ConditionReasons]  # the first 100 of that answer's set
     unweighed: list[str]  # the findings without which the question got no answer
+
+
+class ChecksRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """POST /v1/checks. Send the first set again each time, with all that was learnt since."""
+
+    conditions: Annotated[list[CandidateText], Meta(max_length=MAX_CANDIDATES)]  # in its order
+    reading: list[Finding] = []  # that answer's, so that none of it is suggested or weighed twice
+    learned: Annotated[list[Finding], Meta(max_length=MAX_LEARNED)] = []  # present or absent
+
+    def __post_init__(self) -> None:
+        if self.learned:
+            whole_question("", self.learned)
+        if sum(len(each.words) + 1 for each in self.reading) > 2 * MAX_QUESTION_CHARACTERS:
+            raise ValueError("`reading` is longer than any answer's")
+
+
+class Check(Struct):
+    """A finding to look for. Each list has up to three of the set. Absence points the other way."""
+
+    finding: str
+    speaks_for: list[str]  # if it is present
+    speaks_against: list[str]
+
+
+class Checks(Struct):
+    """The reply to POST /v1/checks. It is advice, and carries no guarantee."""
+
+    epoch: int  # whose cases it rests on
+    order: list[str]  # the very same conditions, by what was learnt
+    checks: list[Check]  # the most telling first
+    unweighed: list[str]  # what was learnt and changed nothing, as for lack of cases
+
+    def reordered(self, answer: Answer) -> Answer:
+        """The same set and promise. What must not be missed stays first, and precautions last."""
+        places = {text: at for at, text in enumerate(self.order)}
+
+        def place(each: KeptCandidate) -> tuple[int, int]:
+            part = 0 if each.must_not_miss else 1 + each.precaution
+            return part, places.get(each.text, len(self.order))
+
+        return replace(answer, answers=sorted(answer.answers, key=place))
 
 
 class ConfirmationRequest(_Answers, forbid_unknown_fields=True):

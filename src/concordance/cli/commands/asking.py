@@ -55,6 +55,9 @@ def ask(
     why: Annotated[
         bool, typer.Option("--why", help="Also say which findings speak for and against each.")
     ] = False,
+    check_next: Annotated[
+        bool, typer.Option("--next", help="Also say what to check next, to tell them apart.")
+    ] = False,
     # Off by default: see `brief` in wire/api.py. Text is always brief.
     brief: Annotated[
         bool, typer.Option("--brief", help="In JSON too, name a whole stratum and don't list it.")
@@ -69,7 +72,13 @@ def ask(
     from msgspec import to_builtins
 
     from concordance.cli.asking_a_file import ask_file
-    from concordance.cli.showing_a_set import say_not_excluded, say_reading, say_reasons, say_set
+    from concordance.cli.showing_a_set import (
+        say_checks,
+        say_not_excluded,
+        say_reading,
+        say_reasons,
+        say_set,
+    )
     from concordance.client.blocking import Client
     from concordance.client.errors import NotProven
     from concordance.files.questions import read_candidates
@@ -79,8 +88,8 @@ def ask(
     question = with_findings(question, finding, phenopacket)
     if question is None and file is None:
         raise typer.BadParameter("Missing argument QUESTION, or else --finding or --file")
-    if file and (why or question is not None):
-        raise typer.BadParameter("--file takes neither a question nor --why")
+    if file and (why or check_next or question is not None):
+        raise typer.BadParameter("--file takes neither a question nor --why or --next")
     listed = (candidate or []) + (read_candidates(candidates, header=header) if candidates else [])
     if file:
         return ask_file(
@@ -110,8 +119,10 @@ def ask(
                 answer = get_set()
             else:
                 reasons = client.reasons(*asked)
+        checks = client.checks(answer) if check_next and not isinstance(answer, Leads) else None
     if as_json:
-        return say_json(to_builtins(answer) | {"reasons": reasons} if why else answer)
+        extras = ({"reasons": reasons} if why else {}) | ({"checks": checks} if check_next else {})
+        return say_json(to_builtins(answer) | extras if extras else answer)
     say_reading(answer)
     if isinstance(answer, Leads):
         return _say_leads(answer)
@@ -128,6 +139,9 @@ def ask(
         say(f"No condition of the stratum {stratum!r} is ruled out; --json lists them.")
     if reasons:
         say_reasons(reasons)
+    if checks:
+        say()
+        say_checks(checks)
     say()
     say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions like the")
     say("calibration's, if it is among the candidates or in the catalogue.")

@@ -59,7 +59,7 @@ _WITHOUT_REVISION = (
 # These are also under each service's path.
 _BY_SERVICE = (
     *("ask", "reasons", "status", "catalogue", "edition", "calibrate", "prune", "epoch"),
-    *("record", "calibration", "calibration_questions", "cases"),
+    *("record", "calibration", "calibration_questions", "cases", "checks"),
 )
 _PERSON = {"name": "person", "in": "query", "required": True, "schema": {"type": "string"}}
 _AUDIT_QUERY = tuple(
@@ -93,6 +93,9 @@ _OPERATIONS = {
     "reasons": _Operation(
         "post", "/v1/reasons", "Say why each condition is in a set", api.Reasons, api.AskRequest,
         (*_UNANSWERED, "not_proven"), role="ask"),
+    "checks": _Operation(
+        "post", "/v1/checks", "Say what to check next, and reorder a set by what was learnt",
+        api.Checks, api.ChecksRequest, ("epoch_not_ready", "not_calibrated"), role="ask"),
     "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="any"),
     "announce_stops": _Operation(
         "post", "/v1/stops", "Keep places in the budget for nodes that will stop", api.Status,

@@ -22,6 +22,7 @@ from concordance.hub.http.bodies import (
     as_problem,
     service_in,
 )
+from concordance.hub.http.checking import Checking
 from concordance.hub.http.confirming import Confirming
 from concordance.hub.http.editions import Editions
 from concordance.hub.http.issuers import Issuers
@@ -48,7 +49,14 @@ _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_
 _TOKEN = "/v1/tokens/{name}"
 _RESUMPTIONS = "/v1/resumptions"
 # POSTs that each hub takes for itself.
-_SAVING_NOTHING = (_ANSWERS, "/v1/reasons", "/v1/explanations", "/v1/stops", _RESUMPTIONS)
+_SAVING_NOTHING = (
+    _ANSWERS,
+    "/v1/reasons",
+    "/v1/checks",
+    "/v1/explanations",
+    "/v1/stops",
+    _RESUMPTIONS,
+)
 
 
 @dataclass(frozen=True)
@@ -80,6 +88,7 @@ class Routes:
             _route("GET", "/health/live", asking.live),
             _route("GET", "/health/ready", asking.ready),
             *both("POST", "/v1/reasons", "ask", Reasoning(hub).reasons),
+            *both("POST", "/v1/checks", "ask", Checking(hub.epochs).checks),
             *both("GET", "/v1/status", "any", asking.status),
             route("POST", "/v1/stops", "ask", asking.announce_stops),
             *both("GET", "/v1/catalogue", "ask", asking.catalogue),

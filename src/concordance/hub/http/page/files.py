@@ -27,6 +27,7 @@ PAGE_PATHS = list(_FILES)
 _CALLED_PATHS = (
     "/v1/answers",
     "/v1/reasons",
+    "/v1/checks",
     "/v1/status",
     "/metrics",
     "/v1/catalogue",

@@ -75,6 +75,10 @@ export class Hubs {
     return this.#inNewestEpoch(this.pathOf("reasons"), request, ROUNDS_OF_REASONS * deadlineMs, isWanted);
   }
 
+  checks(request, isWanted) {
+    return this.#onceReady(() => this.#race(this.pathOf("checks"), JSON.stringify(request), 0, isWanted));
+  }
+
   #inNewestEpoch(path, request, deadlineMs, isWanted, id = randomId()) {
     const ids = { [QUESTION_HEADER]: id };
     return this.#onceReady(() => {

@@ -1,5 +1,6 @@
 // The clinician's page: signing in, asking, and keeping each set with its own question.
 
+import { checksRequest, stillToCheck } from "./checks.js";
 import {
   closeForm,
   emptyForm,
@@ -175,7 +176,7 @@ function forgetTurn() {
 }
 
 function showTurn() {
-  if (turn?.reply) showReply(turn, status, list.entries, { askWhy, correct, askForLeads });
+  if (turn?.reply) showReply(turn, status, list.entries, { askWhy, correct, askForLeads, learn });
 }
 
 const askedIn = ({ question, findings }) => (findings ? { findings } : { question });
@@ -205,6 +206,22 @@ async function askWhy({ target }) {
   mine.reasons = own.code ? { words: refusalText(own, status.epoch) } : own;
   showTurn();
   document.querySelector("#why p")?.focus({ preventScroll: true });
+}
+
+// What was learnt is shown only with the order that it gives. Of two calls, the later one counts.
+async function learn(learned) {
+  const mine = turn;
+  mine.learning = learned;
+  const isWanted = () => turn === mine && mine.learning === learned;
+  byId("checks").inert = true; // a second click would build on what is about to be replaced
+  const reply = await hubs.checks(checksRequest(mine.reply, learned), isWanted);
+  if (!isWanted()) return;
+  if (reply.code === "unauthorized") return askForToken(reply);
+  mine.next = reply.code
+    ? { ...mine.next, words: refusalText(reply, status.epoch) }
+    : { learned, order: reply.order, checks: stillToCheck(mine.next, reply.checks, learned) };
+  showTurn();
+  document.querySelector("#checks [role=status]")?.focus({ preventScroll: true });
 }
 
 // In an open epoch the page narrows the set itself, so that it can show what a list hides.

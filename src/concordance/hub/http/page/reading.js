@@ -7,6 +7,7 @@ const LEADS = { present: "", past: "past: ", absent: "no ", relative: "relative:
 
 const markOf = ({ mark, past }) => (past && mark === "present" ? "past" : mark);
 const wordsOf = ({ text, code, value, unit }) => [text || code, value, unit].filter((each) => each != null).join(" ");
+const mayMean = ({ may_mean: names = [] }) => names.length && `, which may mean ${names.join(" or ")}`;
 export const haveSameMarks = (some, others) => some.every((each, at) => markOf(each) === markOf(others[at]));
 
 // `reading` has the `findings` on show, those that the hub `first` read, and what it left `unread`.
@@ -26,9 +27,10 @@ export function readingSection({ findings, first, unread }, correct) {
     const options = Object.entries(MARKS).map(([value, text]) => new Option(text, value, false, value === mark));
     const onchange = ({ target }) => change(target.value, menuId);
     const menu = element("select", { id: menuId, ariaLabel: `The mark of ${words}`, onchange }, ...options);
-    const className = mark + (mark === markOf(first[at]) ? "" : " corrected");
+    const className = mark + (mark === markOf(first[at]) ? "" : " corrected") + (finding.understood === false ? " unknown" : "");
     return element("li", { className }, flip, element("span", {}, menu));
   };
+  const unknown = findings.filter(({ understood }) => understood === false);
   const isCorrected = !haveSameMarks(findings, first);
   return element(
     "section",
@@ -41,6 +43,14 @@ export function readingSection({ findings, first, unread }, correct) {
         isCorrected && button(() => correct(first, "finding-0"), { className: "link" }, "Undo the corrections"),
       ),
     element("ul", { ariaLabel: "The findings, as they were read" }, ...findings.map(chip)),
+    unknown.length &&
+      element(
+        "p",
+        { id: "not-understood", className: "notice" },
+        element("strong", {}, "Not understood: "),
+        ...unknown.flatMap((each) => ["“", isolated(wordsOf(each)), "”", mayMean(each), ". "]),
+        "The hospitals got only those letters. Write it out, with any unit, to have it count.",
+      ),
     unread.length &&
       element(
         "p",

@@ -1,5 +1,6 @@
 // Puts an answer or a refusal into words. Nothing here may say more than the page knows.
 
+import { checksSection, reordered } from "./checks.js";
 import { invitation } from "./confirm.js";
 import { button, byId, counted, element, isolated, number } from "./dom.js";
 import { readingSection } from "./reading.js";
@@ -83,7 +84,7 @@ export function showNothing() {
 
 export const showAsking = () => showResult("Asking the hospitals…");
 
-// The question, how it was read, and whatever came of it. `actions` has `correct`, `askWhy` and
+// The question, how it was read, and whatever came of it. `actions` has `correct`, `askWhy`, `learn` and
 // `askForLeads`. `listed` holds the entries of the clinician's list.
 export function showReply(turn, status, listed, actions) {
   const { reply } = turn;
@@ -92,7 +93,7 @@ export function showReply(turn, status, listed, actions) {
     turn.reading && readingSection(turn.reading, actions.correct),
   ];
   const invited = reply.answer_id && invitation(turn.findings ?? turn.question, reply);
-  if (reply.answers) return showAnswer(turn, status, listed, actions.askWhy, asked, invited);
+  if (reply.answers) return showAnswer(turn, status, listed, actions, asked, invited);
   if (reply.leads) return showResult("Only leads, and no checked set", ...asked, ...leadParts(turn), invited);
   if (reply.code === "not_proven") {
     const offer = element(
@@ -138,7 +139,7 @@ function leadParts(turn) {
 }
 
 // In an open epoch, the entries of the clinician's list narrow what is shown.
-function showAnswer(turn, status, listed, askWhy, asked, invited) {
+function showAnswer(turn, status, listed, { askWhy, learn }, asked, invited) {
   const answer = annotated(turn);
   const isOpen = Boolean(status.epoch.conditions);
   const chosen = new Set(listed.filter(({ known }) => known && isOpen).map(({ text }) => text));
@@ -160,7 +161,8 @@ function showAnswer(turn, status, listed, askWhy, asked, invited) {
     ...cautions(answer, status),
     isOpen && narrowing(listed, chosen.size, hidden),
     gravestSection(kept.filter((each) => each.must_not_miss), kept),
-    supportedSection(supported, answer, isUnchecked),
+    kept.length > 1 && checksSection(turn.next, learn),
+    turn.next?.learned?.length ? reorderedSection(supported) : supportedSection(supported, answer, isUnchecked),
     precautionSection(precautions, answer),
     shorterList(answer, kept),
     kept.length && whySection(turn, askWhy),
@@ -173,11 +175,11 @@ function showAnswer(turn, status, listed, askWhy, asked, invited) {
 }
 
 // A shorter list that is the whole set, or empty, marks nothing.
-function annotated({ reply: answer, reasons }) {
+function annotated({ reply: answer, reasons, next }) {
   const isShorter = answer.answers.some((each) => !each.shortlisted);
   const why = new Map(reasons?.conditions?.map((each) => [each.text, each]));
   const annotate = (e) => ({ ...why.get(e.text), ...e, isMarked: isShorter && e.shortlisted });
-  return { ...answer, answers: answer.answers.map(annotate) };
+  return { ...answer, answers: reordered(answer.answers, next?.order).map(annotate) };
 }
 
 // Its figure is for the whole of it, so it is given only where all of it is `shown`.
@@ -291,6 +293,12 @@ function supportedSection(supported, answer, isUnchecked) {
       ),
   ];
   return supported.length && element("div", { id: "supported" }, ...parts);
+}
+
+// It has no bars, since the hospitals' support was for the first question.
+function reorderedSection(supported) {
+  const explanation = "Nothing was added or dropped, and any of these may still be the answer.";
+  return supported.length && section("supported", "The same set, reordered by what you learnt", explanation, rows(supported));
 }
 
 function precautionSection(precautions, { guided, bridged }) {

@@ -1,0 +1,1 @@
+"""What to check next for a set, by the labelled cases."""
