@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from concordance.reading.findings import Finding
 from concordance.reading.values.levels import BY_LOINC, SCORED_AS, Level, Value, verdict_on
-from concordance.reading.values.mentions import mentions_in, value_named
+from concordance.reading.values.mentions import may_mention, mentions_in, value_named
 from concordance.reading.values.people import Person, is_age, person_in, with_plain_ages
 
 _MOST = 500  # findings, and values, that are looked at, which bounds a hub's work
@@ -29,7 +29,8 @@ class SetAside:
     def __init__(self, text: str) -> None:
         text, pieces, done = with_plain_ages(text), list[str](), 0
         self._written: dict[str, str] = {}
-        for number, (start, end, written, _) in enumerate(islice(mentions_in(text), _MOST)):
+        mentions = islice(mentions_in(text), _MOST) if may_mention(text) else ()
+        for number, (start, end, written, _) in enumerate(mentions):
             pieces += text[done:start], f"Zq{number}value"
             self._written[str(number)], done = " ".join(written.split()), end
         self.text = " ".join([*pieces, text[done:]])
@@ -40,11 +41,16 @@ class SetAside:
 
     def findings(self, read: Sequence[Finding]) -> Sequence[Finding]:
         """Those of that text, with each value as a finding of its own, at its level."""
-        return with_levels([*chain(*map(self._parted, read))] if self._written else read)
+        if self._written:
+            return with_levels([*chain(*map(self._parted, read))])
+        # The rules tidy a finding, which can leave a value where the text had none.
+        return with_levels(read) if may_mention("\n".join([each.text for each in read])) else read
 
     def _parted(self, finding: Finding) -> Iterator[Finding]:
-        pieces = _STAND_IN.split(finding.text)
-        if len(pieces) == 1 or not self._written.keys() >= set(pieces[1::2]):
+        if len(pieces := _STAND_IN.split(finding.text)) == 1:
+            yield finding
+            return
+        if not self._written.keys() >= set(pieces[1::2]):
             yield replace(finding, text=self.restored(finding.text))
             return
         for at, piece in enumerate(pieces):
@@ -89,7 +95,7 @@ def _values_of(finding: Finding) -> Sequence[Value] | None:
     if finding.mark == "absent" or _is_level(finding):
         return None
     if finding.value is None:
-        if not _DIGIT.search(finding.text):
+        if not (_DIGIT.search(finding.text) and may_mention(finding.text)):
             return None
         found = next(mentions_in(finding.text), None)
         return found.values if found and found.written == finding.text else None

@@ -28,6 +28,9 @@ _LINKS = (
 )
 # From a name to its number. `_LEAD` must match all of it, but this is far quicker to find.
 _MAY_LEAD = re2.compile(rf"(?i)\b(?:{_NAMES})(?: +(?:{_LINKS}))*[ \t*|:=~(<>?-]*\.?\d".encode())
+_ANY_LEAD = re2.Set.SearchSet()  # it only tells whether there is one, which is quicker still
+_ANY_LEAD.Add(_MAY_LEAD.pattern)
+_ANY_LEAD.Compile()
 _LEAD = re.compile(
     rf"(?i)(?P<name>{_NAMES})(?P<link>(?: +(?:{_LINKS})){{0,5}}[ \t*|]*+(?:[:=~(–-][ \t*|]*+)?"
     r"(?:(?P<comparator>[<>]=?|[≤≥]) ?)?)(?=\.?\d$)"
@@ -102,11 +105,14 @@ class _Lead(NamedTuple):
     has_bracket: bool
 
 
+def may_mention(text: str) -> bool:
+    """False for nearly every text that has no value."""
+    return bool(_ANY_LEAD.Match(_plain(text).encode("ascii", "replace")))
+
+
 def mentions_in(text: str) -> Iterator[Mention]:
     """In their order. A dose, a duration or a target is none."""
-    plain = (
-        text if text.isascii() else text.replace("₂", "2").replace("₃", "3").replace("\xa0", " ")
-    )
+    plain = _plain(text)
     letters, done = plain.encode("ascii", "replace"), 0  # a byte for each character
     samples = None
     for hint in _MAY_LEAD.finditer(letters):
@@ -147,6 +153,11 @@ class _Samples:
             self._end = next(ending.finditer(self._text, end, end + _LONGEST_SAMPLE)).start()
             self._next = next(self._headings, None)
         return self._name if place < self._end else ""
+
+
+def _plain(text: str) -> str:
+    """Of the same length."""
+    return text if text.isascii() else text.replace("₂", "2").replace("₃", "3").replace("\xa0", " ")
 
 
 @lru_cache(_CACHED)

@@ -44,7 +44,9 @@ _OPENING = 300  # characters, in which a word such as "child" is taken for the p
 
 # "45M" is an age where a description starts. Elsewhere it is as likely a distance or a catheter.
 _SHORT = r"(\d{1,2})(?:[ /]?([MF])|[ -]?(?:y/?o|Y/?O|yr?)([MFmf])|y/?o|Y/?O)\b"
-_MAY_BE_SHORT = re2.compile(rf"\b{_SHORT}".encode())
+_MAY_BE_SHORT = re2.Set.SearchSet()
+_MAY_BE_SHORT.Add(rf"\b{_SHORT}".encode())
+_MAY_BE_SHORT.Compile()
 _SHORT_AGE = re.compile(
     rf"(?m)(?:^[ \t]{{0,8}}|(?<=[.:] )|(?<=\b[Aa] )|(?<=\b[Aa]n )|(?<=\b[Pp]t )|(?<=\b[Tt]his ))"
     rf"(?<!(?i:temp): )(?<!(?i:temperature): )(?<!\bT: ){_SHORT}"
@@ -83,7 +85,7 @@ def is_age(words: str) -> bool:
 
 def with_plain_ages(text: str) -> str:
     """With "45 year old, male" for "45M", which would be one word."""
-    if not _MAY_BE_SHORT.search(text.encode("ascii", "replace")):
+    if not _MAY_BE_SHORT.Match(text.encode("ascii", "replace")):
         return text
     return _SHORT_AGE.sub(_in_words, text)
 
