@@ -94,6 +94,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [`doctor` plants patients](planted-patients.md)
 - [Reading clinical text](reading.md)
 - [Reading a question once, into findings](findings.md)
+- [Reading values as high, low or normal](values.md)
 - [Layouts that can mean two things](settled-layouts.md)
 - [Reading hospitals' own exports](exports.md)
 - [Who a note is about, and which copy stands](export-identity.md)

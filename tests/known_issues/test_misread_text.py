@@ -7,6 +7,7 @@ import pytest
 from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.reading.identifiers import identifiers_in
+from concordance.reading.questions import read_question
 from tests.known_issues.showing import known, the_fault
 from tests.reading.notes import marks_in, weights
 from tests.search.corpora import scorer_of
@@ -19,6 +20,14 @@ def test_a_negation_in_any_language_is_a_denial_or_is_unread():
     assert marks_in("Husten, kein Fieber", "fieber") == [None]
     with the_fault():
         assert marks_in("peswch, dim twymyn", "twymyn") != ["present"]
+
+
+@known("the next item may be of either sample, and few countries give hemoglobin in mmol/L")
+@pytest.mark.parametrize("question", ["Urine sodium 20, osmolality 250", "Vrouw, Hb 8.2"])
+def test_a_value_of_an_unnamed_sample_or_in_a_rare_unit_is_not_called_low(question):
+    last = read_question(question).findings[-1]
+    with the_fault():
+        assert "low" not in last.text
 
 
 @known("a colon may open the denied list, or the complaint")
