@@ -15,7 +15,7 @@ from concordance.hub.audit.appender import MOST_ORDERS, Appender
 from concordance.hub.audit.blocks import StoredSummary
 from concordance.hub.audit.frames import Frames, lots_of, pending_of
 from concordance.hub.audit.journal import Journal
-from concordance.hub.audit.journal_file import journal_files, read
+from concordance.hub.audit.journal_file import JournalFile, journal_files, read
 from tests.shims import KEEPING_SYNCED_BYTES, preloading
 
 CATALOGUES = [bytes([number]) * 5_000 for number in range(20)]
@@ -131,3 +131,24 @@ def test_catalogues_that_interleave_go_once_if_they_are_few(catalogues, recalls)
 def test_the_sample_of_the_format_opens():
     found = read(Path(__file__).parents[1] / "samples/summaries-2.pending")
     assert list(found) == [e for n in range(4) for e in pending(n, [b"one", b"two"][n % 2])]
+
+
+def test_making_room_does_not_use_up_the_disks_report_of_a_lost_write(tmp_path, monkeypatch):
+    """Linux tells each opening of a file once that a write has failed, at its next sync."""
+    told = set()
+
+    def sync(descriptor):
+        if descriptor not in told:
+            told.add(descriptor)
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    file = JournalFile(tmp_path, 0)
+    file.make_room(0, 4096, True, lambda size_bytes: None)
+    os.pwrite(file.descriptor, b"an answer's record", 0)
+    monkeypatch.setattr(os, "fdatasync", sync)
+    with pytest.raises(OSError):
+        file.make_room(4096, 8192, True, lambda size_bytes: None)
+    with pytest.raises(OSError):
+        os.fdatasync(file.descriptor)
+    os.lseek(file.descriptor, 7, os.SEEK_SET)  # a mere copy of the descriptor would move too
+    assert sorted(os.lseek(each, 0, os.SEEK_CUR) for each in told) == [0, 7]

@@ -35,7 +35,8 @@ class JournalFile:
     def __init__(self, folder: Path, day: int) -> None:
         self.day = day
         self.path = folder / f"{day}-{secrets.token_hex(8)}.pending"
-        self.descriptor = -1
+        # Linux reports a lost write once to each opening, so no other may sync on the appender's.
+        self.descriptor = self._for_zeros = -1
         self.synced = self.size = 0  # the second is where its room ends
         self._length = self._last_bytes = 0  # of all that has a place, and of the last of that
         self._frames = Frames()
@@ -68,15 +69,19 @@ class JournalFile:
         """It may raise OSError."""
         check_room(stop - start)
         if self.descriptor < 0:
-            self.descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600)
-            weakref.finalize(self, os.close, self.descriptor).atexit = False
+            self._for_zeros, self.descriptor = self._open(), self._open()
         if with_zeros:
             zeros, done = memoryview(bytes(stop - start)), 0
             while done < len(zeros):
-                done += os.pwrite(self.descriptor, zeros[done:], start + done)
-            os.fdatasync(self.descriptor)
+                done += os.pwrite(self._for_zeros, zeros[done:], start + done)
+            os.fdatasync(self._for_zeros)
         if not start:
             sync_path(self.path.parent)
+
+    def _open(self) -> int:
+        descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600)
+        weakref.finalize(self, os.close, descriptor).atexit = False
+        return descriptor
 
     def _step_bytes(self) -> int:
         usual = min(max(self._length, _LEAST_STEP_BYTES), _MOST_STEP_BYTES)
