@@ -121,6 +121,24 @@ def test_the_hub_does_what_a_lost_helper_was_given_and_is_then_helped_again(faul
     asyncio.run(main())
 
 
+def test_a_job_that_cannot_be_sent_gives_no_question_the_result_of_another(patient):
+    epoch = epoch_of(0)
+    first, second, *_ = jobs_in(epoch)
+    unsendable = Examining("a fever \ud800", None, True)
+
+    async def main():
+        async with running() as helpers:
+            await until_helped(helpers, epoch)
+            earlier = asyncio.gather(*(helpers.do(epoch, e, True) for e in (first, unsendable)))
+            await asyncio.sleep(0.01)
+            later = asyncio.gather(*(helpers.do(epoch, second, True) for _ in range(2)))
+            assert await earlier == [first.do(epoch), unsendable.do(epoch)]
+            assert await later == [second.do(epoch)] * 2
+            assert await is_helped(helpers, epoch) and not helpers._helpers[0].jobs
+
+    asyncio.run(main())
+
+
 def test_helpers_end_after_a_quiet_spell_and_leave_no_table_in_memory(monkeypatch, patient):
     epoch = epoch_of(0)
 

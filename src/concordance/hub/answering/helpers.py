@@ -31,7 +31,7 @@ import msgspec
 from concordance.epoch.record import Calibration
 from concordance.hub.answering import helper
 from concordance.hub.answering.deciding import Concluded, Concluding, Examined, Examining
-from concordance.hub.answering.helper import MOST_FRAME_BYTES, Job, Order, Report, Result
+from concordance.hub.answering.helper import MOST_FRAME_BYTES, Job, Report, Result
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.parcels import packed
 from concordance.hub.waiting import Changes
@@ -68,6 +68,12 @@ class _Order:
     done: list[Done] = field(default_factory=list)
     keys: frozenset[int] | None = None  # of the epochs that it tells the helper to hold
 
+    def give_back(self) -> None:
+        """Has the hub do its jobs."""
+        for done in self.done:
+            if not done.done():
+                done.set_result(None)
+
 
 class _Helper(asyncio.Protocol):
     """The link to one process."""
@@ -93,7 +99,7 @@ class _Helper(asyncio.Protocol):
         self._flush()
         self.told = frozenset(paths)
         self.keys &= self.told
-        self._send(paths, _Order(keys=self.told))
+        self._send(frame(_encode(paths)), _Order(keys=self.told))
 
     def do(self, key: int, job: Job) -> Done:
         """All of this turn's jobs leave together."""
@@ -130,12 +136,20 @@ class _Helper(asyncio.Protocol):
     def _flush(self) -> None:
         if self._unsent:
             jobs, order, self._unsent, self._next = self._unsent, self._next, [], _Order()
-            self._send(jobs, order)
+            try:
+                framed = frame(_encode(jobs))
+            except Exception as error:  # whose text may quote a question
+                log.warning("no helper can be sent a job: %s", type(error).__name__)
+                self.jobs -= len(jobs)
+                order.give_back()
+            else:
+                self._send(framed, order)
 
-    def _send(self, content: Order, order: _Order) -> None:
+    def _send(self, framed: bytes, order: _Order) -> None:
+        """Reports are matched to orders by their place, so only one that leaves may take one."""
         self._orders.append(order)
         if not self._transport.is_closing():
-            self._transport.write(frame(_encode(content)))
+            self._transport.write(framed)
         if not self._is_stepping:
             self._is_stepping = True
             self._loop.call_later(_STEP_S, self._step)
@@ -152,9 +166,8 @@ class _Helper(asyncio.Protocol):
 
     def _give_back(self) -> None:
         self.is_stalled = True
-        for done in (each for order in (*self._orders, self._next) for each in order.done):
-            if not done.done():
-                done.set_result(None)
+        for order in *self._orders, self._next:
+            order.give_back()
 
 
 class Helpers:
