@@ -21,6 +21,7 @@ from concordance.node.reference import indexing
 from concordance.node.reference.passages import passages_of
 from concordance.node.reference.scorer import open_reference
 from concordance.node.scorer import open_configured
+from concordance.reading.conventions import Conventions
 from tests.node.model_server import FACTORY, model_server
 from tests.node.remembering import kept_in
 
@@ -232,6 +233,31 @@ def test_a_guidelines_own_fields_name_no_patient(tmp_path):
 def test_a_notes_text_cannot_also_be_a_reference_document(tmp_path):
     with pytest.raises(ConcordanceError, match="the text of a patient's note"):
         indexed(tmp_path, [*GUIDES, {"id": "4", "text": NOTES[0]["text"]}], NOTES)
+
+
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        ("Green knees.", ReadOptions(without_patient="skip")),
+        ("Purple elbows. Sin fiebre ni tos.", ReadOptions()),
+        ("-kuru +tremor", ReadOptions(conventions=Conventions(dashes="deny"))),
+    ],
+    ids=["skipped", "in part foreign", "read by a convention"],
+)
+def test_nor_can_that_of_a_note_which_is_left_out_or_altered(tmp_path, text, options):
+    rows = [{"id": "4", "text": text}]
+    with pytest.raises(ConcordanceError, match="the text of a patient's note"):
+        indexed(tmp_path, rows, [*NOTES, *rows], options=options)
+
+
+@pytest.mark.parametrize("name", ["a.txt", "letters/a.md"])
+def test_where_folders_are_patients_none_holds_reference_documents(tmp_path, name):
+    (path := tmp_path / "source" / "Smith" / name).parent.mkdir(parents=True)
+    path.write_text("Gout")
+    options = ReadOptions(folders_are_patients=True)
+    with pytest.raises(ConcordanceError, match=r"'Smith'.*folders_are_patients"):
+        snapshots.build(tmp_path, [], reference=[tmp_path / "source"], options=options)
+    assert open_reference(snapshots.build(tmp_path, [], reference=[path.parent], options=options))
 
 
 def test_a_notes_own_reference_number_does_not_make_it_one(tmp_path):

@@ -89,13 +89,15 @@ def read_documents(
     described_as: "DescribedAs | None" = None,
     named_as: NamedAs = lambda naming: None,
     references: Callable[[Reference], None] = lambda document: None,
+    texts: Callable[[str, str], None] = lambda written, plain: None,
 ) -> Iterator[Document]:
     """Every document of every source. A missing source is found before any is read.
 
     Plain notes come in their order. Those of exports follow, having waited in the folder `scratch`.
     Before them, `known_as` hears of the other names that an export has for its patients, and
     `described_as` of who they are. Beside a FHIR export the others wait too, and get its ids.
-    A line that is marked as a reference document goes only to `references`.
+    A line that is marked as a reference document goes only to `references`. `texts` hears of each
+    note's text, even if the note is then left out or altered.
     """
     options, omissions = options or ReadOptions(), omissions or Omissions()
     listed = [(source, source_files(source, omissions)) for source in sources]
@@ -114,6 +116,7 @@ def read_documents(
                 except NoText as reason:
                     omissions.add(f"notes {reason}", id)
                     continue
+                texts(written, text)
                 if (english := without_foreign_denials(text)) != text:
                     omissions.add("what a negation in another language may deny, in notes", id)
                     text = english

@@ -48,16 +48,25 @@ class Reference(msgspec.Struct, frozen=True, gc=False):
     id: str
     text: str
     title: str = ""
+    written: str = ""  # its text as the source has it, which is never stored
 
 
 def read_references(
-    files: Iterable[tuple[Path, Path]], omissions: Omissions, of_notes: Columns
+    files: Iterable[tuple[Path, Path]],
+    omissions: Omissions,
+    of_notes: Columns,
+    folders_are_patients: bool | None,
 ) -> Iterator[Reference]:
     """From each file, which is given with the source that it was found in."""
     named = [as_name(each) for each in (of_notes.patient, of_notes.diagnoses) if each]
     for source, path in files:
         for part in filter(PATIENT_FOLDER.fullmatch, path.parent.parts):
             raise UnreadableFile(f"{path}: the folder {part!r} looks like a patient's")
+        if folders_are_patients and (folders := path.relative_to(source).parent.parts):
+            raise UnreadableFile(
+                f"{path}: the folder {folders[0]!r} may be a patient's, since the node has "
+                "`folders_are_patients`. If it is not, name it with a --reference of its own"
+            )
         for line, fields in _rows_of(source, path, named):
             try:
                 if document := reference_in(fields, omissions, named):
@@ -81,13 +90,13 @@ def reference_in(
         raise ValueError("its `reference` says that this is no reference document")
     if "id" not in given or "text" not in map(as_name, fields):
         raise ValueError("a reference document needs an `id` and a `text`")
-    id, (title, text) = str(given["id"]), (given.get(key, "") for key in ("title", "text"))
-    if not (isinstance(title, str) and isinstance(text, str)):
+    id, (title, written) = str(given["id"]), (given.get(key, "") for key in ("title", "text"))
+    if not (isinstance(title, str) and isinstance(written, str)):
         raise ValueError(f"the title and the text of {id!r} must be strings")
-    if len(text) > MAX_CHARACTERS:
+    if len(written) > MAX_CHARACTERS:
         raise ValueError(f"the text of {id!r} is over {MAX_CHARACTERS:,} characters")
     try:
-        text = plain_text(text, _PROSE)
+        text = plain_text(written, _PROSE)
     except NoText as reason:
         omissions.add(f"reference documents {reason}", id)
         return None
@@ -99,7 +108,7 @@ def reference_in(
     if text.strip() in NULLS:
         omissions.add("reference documents with no text", id)
         return None
-    return Reference(id, text, title)
+    return Reference(id, text, title, written)
 
 
 def _keys_in(fields: dict[str, object]) -> Iterator[str]:

@@ -214,10 +214,12 @@ def _notes(
         apart.reference(document)
         take(document)
 
-    for document in read_references(files, omissions, options.columns):
+    for document in read_references(
+        files, omissions, options.columns, options.folders_are_patients
+    ):
         add(document)
-    hearers = names.known_as, None, names.named_as, add
-    yield from apart.notes(read_documents(sources, options, omissions, scratch, *hearers))
+    hearers = names.known_as, None, names.named_as, add, apart.note
+    yield from read_documents(sources, options, omissions, scratch, *hearers)
     apart.check()
 
 

@@ -2,12 +2,10 @@
 
 import hashlib
 from array import array
-from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from concordance.errors import ConcordanceError
-from concordance.files.documents import Document
 from concordance.files.references import Reference
 
 
@@ -17,19 +15,18 @@ class KeptApart:
     def __init__(self) -> None:
         self._notes, self._references = array("q"), array("q")
 
-    def notes(self, documents: Iterable[Document]) -> Iterator[Document]:
-        """Passes them on."""
-        for each in documents:
-            self._notes.append(_digest_of(each.text))
-            yield each
+    def note(self, written: str, plain: str) -> None:
+        """Hears of one, in both forms, since settings may make two plain texts of one source."""
+        self._notes.extend(map(_digest_of, {written, plain}))
 
     def reference(self, document: Reference) -> None:
         """Hears of one."""
-        self._references.append(_digest_of(document.text))
+        self._references.extend(map(_digest_of, (document.written, document.text)))
 
     def check(self) -> None:
         """Call it after the last of both."""
-        if len(shared := np.flatnonzero(np.isin(self._references, self._notes))):
+        is_shared = np.isin(self._references, self._notes).reshape(-1, 2).any(axis=1)
+        if len(shared := np.flatnonzero(is_shared)):
             raise ConcordanceError(
                 f"{len(shared):,} reference documents have the text of a patient's note, such as "
                 f"number {shared[0] + 1:,} of those that were read. No privacy floor guards "
