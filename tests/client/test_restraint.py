@@ -3,8 +3,10 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.client import errors, liveness, pacing, restraint
+from concordance.wire.api import TURNED_AWAY
 from concordance.wire.calls import MOST_UNSENT, QUESTION_HEADER, UNSENT_HEADER
 from tests.client.scripted_hub import answer, problem, scripted
 
@@ -56,6 +58,45 @@ def test_full_hubs_get_few_of_a_floods_requests_and_all_of_its_ids(monkeypatch):
             modest = (client.ask("modest", token="other") for _ in range(20))
             assert await asyncio.gather(*modest) == [answer()] * 20
             slow.cancel()
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("fate", "again"),
+    [
+        ("overloaded", []),
+        ("turned away", ["held", "carrier"]),
+        ("given up", ["held"]),
+        ("unreachable", ["held"]),
+    ],
+)
+def test_ids_that_may_have_reached_no_hub_go_along_again(monkeypatch, fate, again):
+    monkeypatch.setattr(restraint, "_LONGEST_WAIT_S", 3600)
+
+    async def main():
+        async with scripted(count=1) as (client, [hub]), asyncio.timeout(60):
+            held = client._lanes.current().hubs._restraint("ask", "/v1/answers")
+            held.note_refusal(problem("overloaded"))
+            waiting = asyncio.create_task(held.let_go("held", are_full=True, are_backed_up=True))
+
+            async def reply(body):
+                if fate == "given up":
+                    carrier.cancel()
+                elif fate == "unreachable":
+                    return "no answer at all"
+                detail = TURNED_AWAY if fate == "turned away" else "why"
+                return replace(problem("overloaded"), detail=detail)
+
+            hub.reply, client._queues = reply, False
+            carrier = asyncio.create_task(client.ask("q", question_id="carrier"))
+            outcomes = await asyncio.gather(waiting, carrier, return_exceptions=True)
+            assert isinstance(outcomes[0], errors.Overloaded)
+            assert hub.last_request.headers[UNSENT_HEADER] == "held"
+            hub.reply = answer()
+            for expected in ",".join(again), "":
+                await client.ask("q")
+                assert hub.last_request.headers.get(UNSENT_HEADER, "") == expected
 
     asyncio.run(main())
 

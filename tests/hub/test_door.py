@@ -15,6 +15,7 @@ from concordance.hub.http.door import Door
 from concordance.hub.http.queue import FairQueue
 from concordance.hub.http.server import _plain_refusal
 from concordance.hub.listening import Acceptor
+from concordance.wire.api import TURNED_AWAY
 from tests.epoch.clock import SimulatedLoop
 
 
@@ -154,5 +155,5 @@ def test_the_client_takes_being_turned_away_for_overload():
             await transport.close()
 
     acceptor = Acceptor("127.0.0.1:0")
-    with acceptor.socket, pytest.raises(Overloaded):
+    with acceptor.socket, pytest.raises(Overloaded, match=TURNED_AWAY):
         asyncio.run(ask())

@@ -90,8 +90,10 @@ class Hubs:
         race = Race(hubs, request, _SILENCE_S, hedge_after_s, _MOST_UNREADY, spares_full=has_others)
         try:
             body = await self._run(race, request, _SILENCE_S, _CALL_LIMIT_S)
-        except Overloaded as refusal:
-            restraint.note_refusal(refusal.problem)
+        except BaseException as failure:
+            if isinstance(failure, Overloaded):
+                restraint.note_refusal(failure.problem)
+            restraint.note_failure(request.question_id, request.unsent, failure)
             raise
         finally:
             self._lagging.note_ended(hubs[0])

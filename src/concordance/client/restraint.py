@@ -6,21 +6,25 @@ The others are refused here.
 
 Hubs must still hear of those, since liars can cause load, and a refused question stays in the
 sample of diagnoses. So each one waits a moment, until a question that is sent takes its id along.
-If none leaves in time, the first that waits is sent after all.
+If none leaves in time, the first that waits is sent after all. Ids that may have reached no hub go
+along again, which is safe since a hub counts the copies of a question once.
 """
 
 import asyncio
+from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
 
-from concordance.client.errors import refusal_for
-from concordance.wire.api import Problem
+from concordance.client.errors import EpochNotReady, Refusal, refusal_for
+from concordance.wire.api import TURNED_AWAY, Problem
 from concordance.wire.calls import MOST_UNSENT
 
 _EARNED = 1.25  # by each answer
 _MOST_CREDIT = 64.0  # since answers come in batches
 _LONGEST_WAIT_S = 0.02
+_MOST_UNTOLD = 10_000
 
 
 class Restraint:
@@ -30,6 +34,7 @@ class Restraint:
         self._credit = _MOST_CREDIT
         self._refusal: Problem | None = None  # the last for load
         self._waiting: dict[asyncio.Future[Problem | None], str] = {}  # with each question's id
+        self._untold = deque[str](maxlen=_MOST_UNTOLD)  # the ids of refused ones, for hubs to hear
 
     def note_answer(self) -> None:
         """A hub has answered one."""
@@ -38,6 +43,13 @@ class Restraint:
     def note_refusal(self, problem: Problem) -> None:
         """A hub has refused one for load."""
         self._refusal = problem
+
+    def note_failure(self, id: str, unsent: Sequence[str], failure: BaseException) -> None:
+        """A question that took these ids along got no answer, or was given up."""
+        if not isinstance(failure, Refusal) or isinstance(failure, EpochNotReady):
+            self._untold += unsent
+        elif failure.problem.detail == TURNED_AWAY:
+            self._untold += filter(None, (*unsent, id))
 
     async def let_go(self, id: str, *, are_full: bool, are_backed_up: bool) -> list[str]:
         """Gives the ids that this question must take along, or raises `Overloaded`.
@@ -56,13 +68,14 @@ class Restraint:
                 timer.cancel()
                 self._waiting.pop(turn, None)
         self._credit = max(self._credit - 1, 0)
-        if not self._waiting:
+        if not (self._waiting or self._untold):
             return []
         taken = {turn: id for turn, id in self._waiting.items() if not turn.done()}
         for turn in taken:
             del self._waiting[turn]
             turn.set_result(self._refusal)
-        return list(filter(None, taken.values()))
+        self._untold += filter(None, taken.values())
+        return [self._untold.popleft() for _ in range(min(len(self._untold), MOST_UNSENT))]
 
 
 def _send_after_all(turn: asyncio.Future[Problem | None]) -> None:

@@ -57,6 +57,7 @@ ResponseStatus = Literal["replied", "absent", "quarantined"]
 
 UNCHANGED = "nothing was changed"  # in the detail of a `not_saved` that can take no effect
 OTHER_QUESTION = "this is not the question that the answer was given to"
+TURNED_AWAY = "this hub had no time for the connection"  # an `overloaded` that read no request
 LACKS_RECORD = "this hub may lack the answer's record"  # starts that of one which another may take
 # Each problem code, with its HTTP status.
 STATUSES = {

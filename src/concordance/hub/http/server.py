@@ -16,7 +16,8 @@ from concordance.hub.http.queue import FairQueue
 from concordance.hub.http.sharing import ConnectionBudget
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.listening import Acceptor
-from concordance.hub.refusal import overloaded
+from concordance.hub.refusal import HubRefusal
+from concordance.wire.api import TURNED_AWAY
 from concordance.wire.consortium import split_address
 from concordance.wire.keepalive import keep_alive
 
@@ -108,7 +109,7 @@ def _plain_refusal() -> bytes:
 
 @lru_cache(1)
 def _refusal_dated(now_s: int) -> bytes:
-    return only_reply(as_problem(overloaded()))
+    return only_reply(as_problem(HubRefusal("overloaded", TURNED_AWAY)))
 
 
 def is_loopback(address: str) -> bool:
