@@ -183,6 +183,14 @@ async def lose_an_order_that_no_node_kept(world):
     return backup
 
 
+async def give_as_a_new_consortium(world, hub):
+    """Hubs with no epoch and no node can't know of the earlier orders."""
+    earlier, world.orders = world.orders, {}
+    world.given.clear()
+    await hub.give({"switch/automatic-muting": "off"})
+    world.orders = earlier
+
+
 async def require_waiting(world):
     await asyncio.sleep(5)
     assert [await hub.ask_as("leaked") for hub in world.hubs] == [None] * 3
@@ -190,7 +198,11 @@ async def require_waiting(world):
 
 
 @pytest.mark.parametrize(
-    "then", ["a late replica", "new links", "restarts", "a wiped node", "a late restore"]
+    "then",
+    [
+        *("a late replica", "new links", "restarts", "a wiped node"),
+        *("a late restore", "an order and a late restore"),
+    ],
 )
 def test_no_page_from_after_the_loss_shows_that_nodes_kept_the_lost_orders(tmp_path, then):
     """In each, a replica hears a node that has long had pages from the restored replicas."""
@@ -203,12 +215,14 @@ def test_no_page_from_after_the_loss_shows_that_nodes_kept_the_lost_orders(tmp_p
             world.nodes[0].restart()
             for node in world.nodes[1:]:
                 world.cut(node)
-        elif then == "a late restore":
+        elif then.endswith("a late restore"):
             for node in world.nodes:
                 world.cut(node)
             for hub in world.hubs:
                 await hub.restart(wipe=True)
             await asyncio.sleep(5)
+            if then.startswith("an order"):
+                await give_as_a_new_consortium(world, a)
             world.heal()
             await asyncio.sleep(5)
         await lose_every_disk(world, backup)
@@ -249,6 +263,24 @@ def test_nor_does_a_page_from_while_a_replica_of_0_6_could_give_orders(tmp_path,
 
     monkeypatch.setattr(Channel, "runs_0_6", True)
     simulate(main, tmp_path)
+
+
+@story(nodes=7, views=True)
+async def test_no_proof_is_given_while_a_replica_has_not_shown_its_release(world):
+    """Two go on without the third, which could still come back with 0.6.0."""
+    a, b, c = await calibrated(world)
+    await a.quarantine("node-1")
+    for hub in world.hubs:
+        await hub.kill()
+    await asyncio.sleep(1)
+    for node in world.nodes:
+        node.memory.full_pages.clear()
+    a.start(), b.start()
+    await asyncio.sleep(10)
+    assert a.currency.voting and not a.order_pins.has_proof
+    c.start()
+    await asyncio.sleep(10)
+    assert all(hub.order_pins.has_proof for hub in world.hubs)
 
 
 async def endure_losses(world):

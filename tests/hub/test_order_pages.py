@@ -100,6 +100,19 @@ def test_the_proof_outlasts_a_restart_of_its_signer():
     assert restored.pages.has_proof
 
 
+@pytest.mark.parametrize("count", [1, 2_000])  # the second is more pages than a node may have false
+def test_the_pages_of_a_replica_that_was_added_since_a_backup_wait_for_its_key(count):
+    Hub(earlier := {"token/old": Order(1, None)}).link(node := Memory("test"))
+    Hub(members(count), "hub-1").link(node)
+    (restored := Hub()).pages.follow(Consortium("test", CONSORTIUM.hubs[:1]), ())
+    restored.link(node)
+    restored.pins.forget("a")
+    assert restored.orders.entries == earlier and restored.pins.witnesses.unread("a") == ["a"]
+    restored.pages.follow(CONSORTIUM, ())
+    assert restored.orders.entries == earlier | members(count)
+    assert not restored.pins.witnesses.unread("a")
+
+
 def test_only_a_replica_with_the_secret_can_make_a_page():
     mole, hub = {"token/mole": Order(9, "admin")}, Hub()
     thief = Ed25519PrivateKey.generate()

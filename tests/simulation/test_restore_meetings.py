@@ -10,6 +10,7 @@ from concordance.lab.chaos.history import Fault
 from concordance.wire.api import TokenRequest
 from tests.clusters import eventually
 from tests.faults.test_orders import call
+from tests.simulation.test_changing_replicas import add
 from tests.simulation.test_resuming import restore_every_hub
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
@@ -108,3 +109,27 @@ def test_a_lone_replica_recovers_beside_nodes_whose_disks_take_nothing(
         assert call(cluster, "hub-0", token) == 401
         with consortium.during(Fault(fault, (cluster.nodes[2],))), consortium.client() as client:
             assert client.issue_token(TokenRequest("late")).remark  # too few have stored it
+
+
+def test_an_order_that_only_a_later_replica_gave_the_nodes_outlasts_an_earlier_backup(
+    make_consortium, tmp_path
+):
+    (consortium := make_consortium(budget=1)).first_epoch()
+    cluster, first = consortium.cluster, list(consortium.hubs)
+    token, backup = issued(consortium, "ward"), back_up(consortium, tmp_path / "b.zip")
+    configs = {hub: cluster.config_path(hub).read_bytes() for hub in first}
+    add(consortium, "hub-3")
+    time.sleep(5)
+    with consortium.during(consortium.apart(first, consortium.nodes)):
+        with consortium.client("hub-3") as client:
+            assert client.revoke_token("ward").remark is None
+        cluster.kill(*consortium.hubs)
+    for hub, config in configs.items():
+        cluster.config_path(hub).write_bytes(config)
+    restore_every_hub(cluster, backup)
+    cluster.kill("hub-3")
+    for _ in range(3):
+        time.sleep(1)
+        assert 200 not in [call(cluster, hub, token) for hub in first]
+    cluster.restart("hub-3", wait=False)
+    eventually(lambda: [call(cluster, hub, token) for hub in cluster.hubs] == [401] * 4, 60)

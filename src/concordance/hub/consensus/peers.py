@@ -89,7 +89,7 @@ class Peers:
         self.waiting = 0  # this hub's requests that wait for votes
         self._view = b""  # this replica's last report, for each new link
         self.stalled: set[str] = set()  # whose disks are, so that nothing need wait for them
-        self.on_0_6: set[str] = set()  # those that ran that release on their last link
+        self.giving_pages: set[str] = set()  # those whose last link was of a release after 0.6.0
         self.unreached: dict[str, tuple[str, ...]] = {}  # the members that each can't ask
 
     def is_connected(self, peer: str) -> bool:
@@ -204,7 +204,7 @@ class Peers:
         if name in self.channels:
             self.channels[name].close("connected again")
         self.channels[name] = channel
-        (self.on_0_6.add if channel.runs_0_6 else self.on_0_6.discard)(name)
+        (self.giving_pages.discard if channel.runs_0_6 else self.giving_pages.add)(name)
         self.tell_view(self._view, channel)  # ahead of all by which a replica recovers
         for news in self.of_replays():  # ahead of any epoch that it bears on
             self.tell_of_replays(news, channel)

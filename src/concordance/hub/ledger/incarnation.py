@@ -48,6 +48,10 @@ _NOT_KEPT = (
     "nodes have seen standing orders that no replica holds, from before they kept them. Restore a "
     "later backup, or run `concordance hub resume` and give those orders again"
 )
+_UNKNOWN_SIGNER = (
+    "nodes keep standing orders from a replica or a key that this hub doesn't know. Copy the "
+    "authority's addresses.json into its data_dir and restart it, or run `concordance hub resume`"
+)
 
 
 class Incarnations:
@@ -92,7 +96,7 @@ class Incarnations:
             return [n for n in names if not any(pin.is_stored for pin in pins.echoes(probe, [n]))]
 
         try:
-            if await self._wait_for(pins.witnesses.unheard, is_needless, needs_pages=True):
+            if await self._wait_for(pins.witnesses.unread, is_needless, needs_pages=True):
                 number = self._next_number()
                 orders.merge({_CLAIMED: Order(number, None)})
                 probe = pins.start_probe()
@@ -150,6 +154,9 @@ class Incarnations:
     def _waiting(self, names: list[str], budget: int) -> str:
         if sum(map(self._pins.is_in_doubt, names)) > budget:
             return f"each of {', '.join(names[:_MOST_NAMED])} is running, but {IN_DOUBT}"
+        witnesses = self._pins.witnesses
+        if len(witnesses.unheard(names)) <= budget < len(witnesses.unread(names)):
+            return _UNKNOWN_SIGNER
         listed = ", ".join(names[:_MOST_NAMED]) + (" and others" if names[_MOST_NAMED:] else "")
         cause = "recovering: the replicas may have lost orders that nodes keep"
         return f"{cause}, so it waits for {len(names) - budget} more of {listed}. {_WAY_OUT}"

@@ -8,7 +8,9 @@ Keys are spread over *buckets*, of a page or more each, so that a change costs a
 kilobytes. Pages merge into a map as any replica's orders do, in any order and however old they are.
 
 So a page of orders shows nothing about those that it lacks: a restored replica may have just made
-it. Only a page with no orders, the *proof*, says that its signer once had all that nodes had seen.
+it. Only a page with no orders, the *proof*, says that nodes once kept all that they had seen.
+
+A backup may be from before some replica was added. That one's pages wait until its key is known.
 """
 
 import hmac
@@ -25,7 +27,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from concordance.hub.ledger.chain import RECEIPT
 from concordance.hub.ledger.standing import PRUNINGS, StandingOrders, key_of
 from concordance.wire.consortium import Consortium, SigningKey, is_signed
-from concordance.wire.messages import MAX_REMOVALS_BYTES, Order, name_of_page
+from concordance.wire.messages import MAX_REMOVAL_PAGES, MAX_REMOVALS_BYTES, Order, name_of_page
 
 # The ledger's own items mean nothing apart from their chain, and removals have smaller pages.
 # A lost pruning stays lost, or it could delete the only calibrations that a backup brings back.
@@ -63,6 +65,7 @@ class OrderPages:
     ) -> None:
         self.known: set[bytes] = set()  # the names of the pages whose orders the map includes
         self.has_proof = False  # this replica's, or another's that a node has shown
+        self.unverified: dict[bytes, bytes] = {}  # sealed with the secret, by an unknown key
         self._orders = orders
         self._cipher = AESSIV(hmac.digest(secret, b"pages of orders", "sha512"))
         self._context = _FORMAT + consortium.id.encode()
@@ -85,14 +88,18 @@ class OrderPages:
         return self._own
 
     def add_proof(self) -> None:
-        """The map has all the orders that nodes have seen, so they keep every one from now on."""
+        """Nodes keep all the orders that they have seen, and will keep every one from now on."""
+        self.has_proof = True
         if self._key and not self._proof:
             self._proof = {name_of_page(page := self._seal([])): page}
-            self._own, self.has_proof = self._own | self._proof, True
+            self._own = self._own | self._proof
 
     def follow(self, consortium: Consortium, former: tuple[SigningKey, ...]) -> None:
         """Takes the replicas' keys. A former replica's pages are dropped by any other."""
         self._consortium, self._signers = consortium, (*consortium.keys, *former)
+        waiting, self.unverified = self.unverified, {}
+        for page in waiting.values():
+            self.take(page)
 
     def outdated(self, names: Iterable[bytes]) -> set[bytes]:
         """Those that this replica once signed, and that `own` now makes needless."""
@@ -108,10 +115,13 @@ class OrderPages:
         keys = (each for each in self._signers if each.name == signer)
         key = next((e for e in keys if is_signed(self._context + sealed, signature, [e])), None)
         if key is None:
+            if len(self.unverified) < MAX_REMOVAL_PAGES:
+                self.unverified[name_of_page(page)] = page
             return False
         if not key.is_ended:
             self._orders.merge(dict(map(_decode_entry, self._joined(pieces))))
-            self.has_proof |= not pieces
+            if not pieces:
+                self.add_proof()
         self.known.add(name := name_of_page(page))
         is_lasting = not pieces and key in self._consortium.keys
         if not is_lasting and (signer == self._name or not self._consortium.has_replica(signer)):

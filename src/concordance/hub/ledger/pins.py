@@ -42,7 +42,6 @@ class OrderPins:
         self.notes_shown: dict[str, int] = {}  # the highest that nodes have shown
         self.notes_heard: set[str] = set()  # the nodes that have shown theirs since the start
         self.is_replica_away: Callable[[], object] = lambda: False
-        self.do_all_give_pages: Callable[[], bool] = lambda: True  # no replica of 0.6.0 does
         self.removed_cases = RemovedCases(orders, secret)
         self.witnesses = Witnesses(self.removed_cases, pages)
         self._orders, self._pages = orders, pages
@@ -67,7 +66,12 @@ class OrderPins:
     @property
     def are_orders_lost(self) -> bool:
         """Whether nodes have seen later orders than this hub's, and may never have kept them."""
-        return self.shown > self._orders.summary and not (self._pages and self._pages.has_proof)
+        return self.shown > self._orders.summary and not self.has_proof
+
+    @property
+    def has_proof(self) -> bool:
+        """Whether nodes are known to keep every order: see order_pages.py."""
+        return bool(self._pages and self._pages.has_proof)
 
     @property
     def announcement(self) -> tuple[bool, bytes, int]:
@@ -77,9 +81,6 @@ class OrderPins:
 
     def announcement_to(self, name: str) -> tuple[bool, bytes, int, News]:
         """For one that is about to be sent. It only greets a node that will still lack pages."""
-        has_all_seen = self.may_vouch and self._orders.mark and not self.is_behind
-        if self._pages and has_all_seen and self.do_all_give_pages():
-            self._pages.add_proof()
         news = self.witnesses.to_tell(name)
         return *(self.announcement if news.is_whole else (False, b"", _GREETING)), news
 
@@ -88,6 +89,12 @@ class OrderPins:
         self.probe += 1
         self._orders.changes.notify()
         return self.probe
+
+    def give_proof(self) -> None:
+        """Tells every node that the nodes keep every order."""
+        if self._pages:
+            self._pages.add_proof()
+            self.start_probe()
 
     def allow_vouching(self) -> None:
         """Lets this replica vouch to nodes, now that it has recovered its orders."""

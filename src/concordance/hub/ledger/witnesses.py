@@ -57,6 +57,7 @@ class Witnesses:
         self._orders = orders
         self._linked: dict[str, _Witness] = {}
         self._heard: set[str] = set()  # since this hub started
+        self._unsure: dict[str, set[bytes]] = {}  # by node, its pages that were then unverified
         self._read: set[bytes] = set()  # the names of the full pages that nodes have shown
 
     def take(self, name: str, pin: OrdersPin) -> bool:
@@ -106,6 +107,15 @@ class Witnesses:
         """Those that have not shown all their pages since this hub started."""
         return [name for name in names if name not in self._heard]
 
+    def unread(self, names: Iterable[str]) -> list[str]:
+        """Those that are unheard, or have shown a page whose signer this hub has yet to know."""
+        waiting = self._unverified()
+        return [
+            name
+            for name in names
+            if name not in self._heard or not self._unsure.get(name, set()).isdisjoint(waiting)
+        ]
+
     def forget(self, name: str) -> None:
         """The node's link has ended."""
         self._linked.pop(name, None)
@@ -114,7 +124,7 @@ class Witnesses:
         is_wanted = name_of_page(page) == node.wanted
         if is_wanted and (self._removed.take(page) or (self._orders and self._orders.take(page))):
             self._read.add(node.wanted)
-        else:
+        elif not (is_wanted and node.wanted in self._unverified()):
             node.false_pages.add(node.wanted)
 
     def _choose_page(self, name: str, node: _Witness) -> None:
@@ -124,6 +134,7 @@ class Witnesses:
             self._pages(),
             node.false_pages,
             self._orders.known if self._orders else (),
+            self._unverified(),
         )
         unread = [each for each in node.kept if not any(each in names for names in known)]
         node.wanted, node.is_asked = b"", False
@@ -132,6 +143,10 @@ class Witnesses:
             return
         node.is_heard = True
         self._heard.add(name)
+        self._unsure[name] = self._unverified().keys() & node.kept
+
+    def _unverified(self) -> dict[bytes, bytes]:
+        return self._orders.unverified if self._orders else {}
 
     def _pages(self) -> dict[bytes, bytes]:
         return self._removed.full_pages | (self._orders.own if self._orders else {})
