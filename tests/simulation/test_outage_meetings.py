@@ -92,7 +92,7 @@ def test_a_night_a_new_service_and_a_revert_while_members_are_suspended(ten):
 
 
 def test_a_restore_from_before_suspended_members_returned(ten, tmp_path):
-    ranks = [each.rank for each in summaries(ten).values()]
+    before, ranks = both_sets(ten), [each.rank for each in summaries(ten).values()]
     with ten.during(Fault("kill", tuple(ten.nodes[:3]))):
         first_answer(ten, 30)
         backup = back_up(ten, "hub-0", tmp_path / "backup.zip")
@@ -104,7 +104,7 @@ def test_a_restore_from_before_suspended_members_returned(ten, tmp_path):
     time.sleep(15)
     assert {"during", "after"} <= tokens(ten)
     assert calibrate(ten, None).epoch > last
-    both_sets(ten)  # which may differ, since the ramps were chosen without the suspended
+    assert both_sets(ten) == before
     assert [each.rank for each in summaries(ten).values()] == ranks
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, CalibrationQuestion, Member, ScoredQuestion
 from concordance.epoch.rule import EpochRule, rank_in
+from concordance.epoch.suspension import with_suspended
 from concordance.hub.muting import forecast, ramps
 from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.ramps import fewest_to_choose
@@ -67,6 +68,13 @@ def test_p7_the_chosen_ramp_costs_little_and_keeps_liars_under_the_bound():
     assert mean_size(plain, LIARS) == plain.size_bound == CHOICES
     assert 0.85 * capped.size_bound < mean_size(capped, LIARS, [0]) < 1.05 * capped.size_bound
     assert capped.size_bound < 2 * mean_size(capped)
+
+
+def test_a_calibration_during_a_suspension_costs_nothing_once_the_members_are_back():
+    usual, _ = epoch(cases := scored(900))
+    meanwhile, _ = epoch(cases, suspended=tuple("0123456"))
+    assert 0 < meanwhile.rank < usual.rank
+    assert with_suspended(meanwhile, (), len(cases)) == replace(usual, parent=0)
 
 
 @pytest.mark.parametrize("given", [0, 8, 16, 64])

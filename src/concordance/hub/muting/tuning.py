@@ -1,9 +1,11 @@
 """The choices that a calibration makes: the ramp, and which mutings go on. No I/O and no clock."""
 
 from collections.abc import Collection
+from functools import partial
 
 from msgspec.structs import replace
 
+from concordance.epoch import suspension
 from concordance.epoch.record import Calibration, EpochRecord
 from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.muting.ramps import costliest, with_chosen_ramp
@@ -62,9 +64,24 @@ def tuned(
     draft = mutes.applied_to(outline, questions)
     if chooses_ramp:
         if earlier is None or _causes(earlier) != _causes(draft):
-            earlier = with_chosen_ramp(draft, calibration, threads_for_a_hub())
+            earlier = _with_lasting_ramp(draft, calibration, questions)
         draft = mutes.applied_to(earlier, questions)
     return draft, notes
+
+
+def _with_lasting_ramp(draft: EpochRecord, calibration: Calibration, questions: int) -> EpochRecord:
+    """A suspended member with scores returns with no calibration, so the choice counts it.
+
+    That must leave a rank that can pay for the suspension.
+    """
+    choose = partial(with_chosen_ramp, calibration=calibration, threads=threads_for_a_hub())
+    if not draft.down.issuperset(draft.suspended):
+        unscored = tuple(name for name in draft.suspended if name in draft.down)
+        chosen = choose(replace(draft, suspended=unscored))
+        chosen = suspension.with_suspended(chosen, draft.suspended, questions)
+        if not suspension.objection([draft], [chosen], ends_outage=False):
+            return replace(chosen, parent=draft.parent)
+    return choose(draft)
 
 
 def _causes(record: EpochRecord) -> dict[str, str]:
