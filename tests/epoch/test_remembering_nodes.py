@@ -280,7 +280,7 @@ async def test_no_proof_is_given_while_a_replica_has_not_shown_its_release(world
     assert a.currency.voting and not a.order_pins.has_proof
     c.start()
     await asyncio.sleep(10)
-    assert all(hub.order_pins.has_proof for hub in world.hubs)
+    assert await a.lift("node-1") and a.order_pins.has_proof
 
 
 async def endure_losses(world):

@@ -92,7 +92,7 @@ class Currency:
         self._peers = peers
         self._epochs = epochs
         epochs.saving_orders = self._saving_orders
-        pins.is_replica_away = peers.away
+        pins.is_replica_away, pins.may_prove = peers.away, self._may_prove
         # Until the members are the replicas' witnesses. hub/consensus/viewing.py does that.
         self.wait_for_view: Callable[[float], Awaitable[None]] = lambda wait_s: asyncio.sleep(0)
         self.changes = Changes()
@@ -138,7 +138,6 @@ class Currency:
             tasks.create_task(self._brief_new_members())
             tasks.create_task(self._read_ahead())
             tasks.create_task(self._recover())
-            tasks.create_task(self._prove_kept())
             await self._stay_current()
 
     async def read_majority(self, outcome: str = UNCHANGED) -> None:
@@ -185,25 +184,12 @@ class Currency:
             await self.incarnations.begin(lambda: self.exchange.is_recovered)
             self.exchange.recover()
 
-    async def _prove_kept(self) -> None:
-        """Gives the proof once the members store every order, and no replica can add one unkept."""
-        pins, peers = self._pins, self._peers
-
-        def may_prove() -> bool:
-            has_all = pins.may_vouch and not pins.is_behind and self._epochs.settled_record
-            return bool(has_all) and peers.giving_pages.issuperset(peers.names)
-
-        def has_ended(mark: bytes, probe: int) -> bool:
-            return mark != self._orders.mark or (may_prove() and self._is_pinned(probe))
-
-        while peers.is_replica:
-            await self.changes.until(lambda: pins.has_proof or may_prove())
-            if pins.has_proof:
-                return
-            mark = self._orders.mark
-            await self.changes.until(partial(has_ended, mark, pins.start_probe()))
-            if mark == self._orders.mark:
-                pins.give_proof()
+    def _may_prove(self) -> bool:
+        """Whether the members have shown their marks, and every replica that it gives pages."""
+        record, peers = self._epochs.settled_record, self._peers
+        if record is None or not peers.giving_pages.issuperset(peers.names):
+            return False
+        return len(self._pins.witnesses.unheard(record.serving)) <= record.budget
 
     async def _stay_current(self) -> None:
         while True:

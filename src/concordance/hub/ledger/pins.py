@@ -42,6 +42,7 @@ class OrderPins:
         self.notes_shown: dict[str, int] = {}  # the highest that nodes have shown
         self.notes_heard: set[str] = set()  # the nodes that have shown theirs since the start
         self.is_replica_away: Callable[[], object] = lambda: False
+        self.may_prove: Callable[[], bool] = lambda: False  # as far as the other processes go
         self.removed_cases = RemovedCases(orders, secret)
         self.witnesses = Witnesses(self.removed_cases, pages)
         self._orders, self._pages = orders, pages
@@ -81,6 +82,10 @@ class OrderPins:
 
     def announcement_to(self, name: str) -> tuple[bool, bytes, int, News]:
         """For one that is about to be sent. It only greets a node that will still lack pages."""
+        if self._pages and not self.has_proof:
+            has_all_seen = self.may_vouch and self._orders.mark and not self.is_behind
+            if has_all_seen and self.may_prove():
+                self._pages.add_proof()
         news = self.witnesses.to_tell(name)
         return *(self.announcement if news.is_whole else (False, b"", _GREETING)), news
 
@@ -89,12 +94,6 @@ class OrderPins:
         self.probe += 1
         self._orders.changes.notify()
         return self.probe
-
-    def give_proof(self) -> None:
-        """Tells every node that the nodes keep every order."""
-        if self._pages:
-            self._pages.add_proof()
-            self.start_probe()
 
     def allow_vouching(self) -> None:
         """Lets this replica vouch to nodes, now that it has recovered its orders."""
