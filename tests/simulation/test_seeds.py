@@ -15,7 +15,7 @@ def told(seed):
     return next(line for line in output.splitlines() if line.startswith(f"seed {seed} passed"))
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3, 1001])  # in the last, replicas vote in views
 def test_every_promise_is_kept(seed):
     told(seed)
 
