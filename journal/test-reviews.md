@@ -227,3 +227,19 @@ It needs one failure to spoil the sample for all, but only a hub that was follow
 rest, which is [the argument that was found wrong](reserve.md#the-bound). A default that lets a changed node count, and gives retries 92.5%, should be off, and it now is.
 Stored catches have since been made to spoil the sample at every hub. That test of `hub/test_restarts.py` is stricter, since a node that restarts after the failure
 no longer counts early either. A new test in `simulation/test_outage_meetings.py` expected a reserve by default, and now sets it.
+
+
+## The mends after `ed91a497`
+
+A model that wrote none of them read each change to an existing test. It ran only the first, and listed that one's checks both ways.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `hub/test_http_api.py`, with no `--checks all` | **Weaker; restored** | Fourteen checks are on by default. The fifteenth, that each reply takes under 10 s, went off unnoticed, and is now named. |
+| `epoch/test_operations.py`, a backup's count | Outdated | A revocation ends each kind of token, and limits to services made a fourth kind. The count is still exact. |
+| `wire/test_gathering.py`, one group of 40 blocks | As strict, but for timing | It now waits until the thread has read all 40, where it assumed that. One group is still required, and its contents are as they were. |
+| `wire/test_gathering.py`, a block's time | As strict | The limit is still 0.25 s from when the block was handed over, and the loop is busy for 0.5 s after that. |
+| `wire/test_pump.py`, no memory | As strict | Two turns of the thread replace a sleep of 50 ms. The error is still required, and the frame and the timer after it. |
+| `search/test_fitting.py`, `test_lists.py` | Outdated | The unreleased recipe and its fingerprint changed. The earlier editions' digests did not. |
+| `node/test_costly_jobs.py`, the turnstile's stand-in | As strict | It gives 1 ms where it gave true, which is too little to trigger the new rule. So the old cases still test the old one. |
+| `end_to_end/scenarios.py`, hubs that die | As strict, of P5; the old test was wrong | It compared sets that came from different replies. It still fails if a hub's status lacks a node, if a whole set differs, or if a table's checksum does, and a set with a node missing must now hold the whole one. A node that is late in up to four tries of five now passes. |

@@ -222,7 +222,7 @@ def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path
     # undocumented status, a 500 too, fails status_code_conformance.
     excused = "not_a_server_error,positive_data_acceptance"
     # An erased confirmation reads as `erased`, since hubs must go on refusing a new one.
-    # All other checks are on by default, and `--checks all` would overrule this file.
+    # `--checks all` would overrule this file. Only the check of time is off by default.
     (tmp_path / "schemathesis.toml").write_text(
         '[[operations]]\ninclude-name = "GET /v1/confirmations/{answer_id}"\n'
         "checks.use_after_free.enabled = false\n"
@@ -231,7 +231,8 @@ def test_schemathesis_finds_no_mismatch_with_the_document(make_cluster, tmp_path
         *(sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.urls['hub-0']}/openapi.json"),
         *("--header", f"Authorization: Bearer {cluster.admin_token}", "--seed", "0"),
         *("--exclude-checks", excused, "--max-examples", "50"),
-        *("--request-timeout", "60", "--suppress-health-check", "all"),
+        *("--request-timeout", "60", "--max-response-time", "10"),
+        *("--suppress-health-check", "all"),
         *("--exclude-operation-id", "add_issuer"),  # the hub would connect to made-up hosts
     ]
     if calibrated:
