@@ -42,8 +42,11 @@ paid one holds, as `tests/epoch/test_suspension.py` shows. A bound that used how
 **Choosing the ramp again** was tried offline. With 13 of 40 suspended, 8 liars then get 49 and not everything, but with 3 more missing all ramps fill. Calm sets grow by 8%. It would take several
 tables, so it is left to the operator's next `calibrate`.
 
-That choice outlasts the return. In one simulated run with 3 of 10 suspended, a calibration after a restore took a cap of 1/8. With all ten back, the size bound was 30.1
-where it had been 13.5, at the same rank. Another `calibrate` gave the first sets again, so the manual asks for one. Hubs don't yet run it by themselves.
+That choice outlasted the return. In one simulated run with 3 of 10 suspended, a calibration after a restore took a cap of 1/8. With all ten back, the size bound was 30.1
+where it had been 13.5, at the same rank. So the choice now counts every suspended member that has scores, unless the rank could then not pay for the
+suspension. One that has none is scored on its return, and the ramp is chosen again. So a `calibrate` in a long outage still suits those that are left.
+With 7 of 20 suspended and 900 made-up cases, the bound after the return was 21.0, and is now 15.5, as with no suspension.
+Choosing again after the return was dropped on paper, since it needs a field in the record and a further change of epoch.
 
 ## The ration
 

@@ -22,3 +22,19 @@ All six cases failed before the fix. The new page exposed two more tests that pa
 The random losses noticed a replica that hears no node with only 4 of 6 seeds, so each run now ends with a loss while no node is in reach.
 
 **Cost.** One page of about 100 bytes for each replica, at each node. If every disk and some order are lost in the middle of an upgrade, the hubs wait for `hub resume`.
+
+## Two more ways in
+
+A second reading found that the proof could still be given too soon.
+
+- Replicas that started empty, reached no node and were given any order had "reached every mark", since they had seen none. Their greeting then
+  carried the proof, and after the restore a revoked token worked again.
+- A replica that had not linked since this one started was not known to run 0.6.0, and so passed for one that gives pages.
+
+A replica now needs an epoch, all but the budget of its members heard, and a link of a later release from every other replica. One that reads a
+proof on a node gives its own at once, so a replica that stays away can't keep new nodes from getting one.
+
+My first fix waited until the members had echoed a probe of its own. That extra announcement gave nodes an unsaved restriction sooner, and so broke
+`test_it_gives_up_an_unsaved_order_while_its_other_links_last`. So the proof still goes with an announcement that is due anyway, and other nodes' pages may then be on their way.
+
+The tests are one more case of the first above, and `test_no_proof_is_given_while_a_replica_has_not_shown_its_release`.

@@ -14,5 +14,10 @@ use. Every folder in the path counts, whatever the file's kind.
 
 **Test.** Seventeen cases in `tests/node/test_reference_documents.py`.
 
+**Two more ways in** came from a later reading. Reference documents were compared only with the notes that were indexed, and in their final wording.
+So a file that was named as both passed if `--skip-without-patient` left its notes out, or if a convention or a foreign denial altered them. Now every
+note's text is compared, as written and as plain text. And `notes/Smith/a.txt` passed though the node had `folders_are_patients`. With that setting, no
+folder below a source of reference documents is read. Five more cases test those.
+
 **What is left.** A patient's column with a name of its own, which the run does not name, can't be told from any other. A guideline
 with a nested key such as `subject`, or under a folder such as `p1`, is now refused, and the message names the cause.
