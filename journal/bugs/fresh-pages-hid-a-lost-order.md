@@ -31,10 +31,12 @@ A second reading found that the proof could still be given too soon.
   carried the proof, and after the restore a revoked token worked again.
 - A replica that had not linked since this one started was not known to run 0.6.0, and so passed for one that gives pages.
 
-A replica now needs an epoch, all but the budget of its members heard, and a link of a later release from every other replica. One that reads a
-proof on a node gives its own at once, so a replica that stays away can't keep new nodes from getting one.
+A replica now needs an epoch, all but the budget of its members heard, and a link of a later release from every other replica. One that has read a
+proof on a node needs none of those, so a replica that stays away can't keep new nodes from getting one.
 
 My first fix waited until the members had echoed a probe of its own. That extra announcement gave nodes an unsaved restriction sooner, and so broke
 `test_it_gives_up_an_unsaved_order_while_its_other_links_last`. So the proof still goes with an announcement that is due anyway, and other nodes' pages may then be on their way.
 
 The tests are one more case of the first above, and `test_no_proof_is_given_while_a_replica_has_not_shown_its_release`.
+Giving a proof as soon as another's was read changed the order of messages too. The random histories of `test_returning_holds.py` then broke no promise, but had only
+two lifts to judge where they require three. A replica now waits until it has recovered, as it did before.

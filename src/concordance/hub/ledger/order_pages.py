@@ -89,10 +89,9 @@ class OrderPages:
 
     def add_proof(self) -> None:
         """Nodes keep all the orders that they have seen, and will keep every one from now on."""
-        self.has_proof = True
         if self._key and not self._proof:
             self._proof = {name_of_page(page := self._seal([])): page}
-            self._own = self._own | self._proof
+            self._own, self.has_proof = self._own | self._proof, True
 
     def follow(self, consortium: Consortium, former: tuple[SigningKey, ...]) -> None:
         """Takes the replicas' keys. A former replica's pages are dropped by any other."""
@@ -120,8 +119,7 @@ class OrderPages:
             return False
         if not key.is_ended:
             self._orders.merge(dict(map(_decode_entry, self._joined(pieces))))
-            if not pieces:
-                self.add_proof()
+            self.has_proof |= not pieces
         self.known.add(name := name_of_page(page))
         is_lasting = not pieces and key in self._consortium.keys
         if not is_lasting and (signer == self._name or not self._consortium.has_replica(signer)):

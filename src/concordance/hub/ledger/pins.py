@@ -82,10 +82,9 @@ class OrderPins:
 
     def announcement_to(self, name: str) -> tuple[bool, bytes, int, News]:
         """For one that is about to be sent. It only greets a node that will still lack pages."""
-        if self._pages and not self.has_proof:
-            has_all_seen = self.may_vouch and self._orders.mark and not self.is_behind
-            if has_all_seen and self.may_prove():
-                self._pages.add_proof()
+        has_all_seen = self.may_vouch and self._orders.mark and not self.is_behind
+        if self._pages and has_all_seen and (self.has_proof or self.may_prove()):
+            self._pages.add_proof()
         news = self.witnesses.to_tell(name)
         return *(self.announcement if news.is_whole else (False, b"", _GREETING)), news
 
