@@ -104,6 +104,62 @@ def marks_given_as_data(rig):
     )
 
 
+def values_are_read(rig):
+    reply = ask(rig, {"question": "Na 121 mmol/L, K 4.1, glucose 20"}, accept_unproven=True)
+    found = [(e["text"], e["mark"], e.get("understood", True)) for e in reply.get("reading", ())]
+    want = [("low sodium", "present", True), ("abnormal potassium", "absent", True)]
+    expect("Q19 a doubtful one is not", found[:2] == want and not found[2][2], found)
+
+
+def codes_get_their_names_sets(rig):
+    """Also after a replica has lost its disk."""
+    names = re.findall(r", ([a-z ]+)(?=,)", " ".join(e["question"] for e in rig.heldout[:40]))
+    codes = {name: f"LOCAL:{1000 + at}" for at, name in enumerate(dict.fromkeys(names))}
+    rows = "".join(f"{code},{name}\n" for name, code in codes.items())
+    (table := rig.folder / "words.csv").write_text("code,name\n" + rows)
+
+    def differing(hub):
+        count = 0
+        for case in rig.heldout[:40]:
+            coded = re.sub(
+                r"(?<=, )[a-z ]+(?=,)", lambda e: codes.get(e[0], e[0]), case["question"]
+            )
+            one, other = (ask(rig, {"question": e}, hub) for e in (case["question"], coded))
+            count += "answers" not in one or one["answers"] != other.get("answers")
+        return count
+
+    before = differing("hub-0")
+    done = rig.operate("calibrate", "--vocabulary", table, "--force")
+    rig.kill(["hub-1"])
+    rig.lose_disk("hub-1")
+    rig.start(["hub-1"])
+    until(lambda: not epoch(rig)["bridges"], 100)
+    rig.settle()
+    after = [differing(hub) for hub in rig.hubs]
+    expect("C24 only with a vocabulary", before and not any(after), [before, after, done.stderr])
+
+
+def advice_only_reorders(rig):
+    """With all but one node down, so that no question could be answered."""
+    sets = [ask(rig, case) for case in rig.heldout[:40]]
+    rig.kill(rig.nodes[1:])
+    changed, moved = [], 0
+    try:
+        for answer in sets:
+            body = {
+                "conditions": [e["text"] for e in answer["answers"]],
+                "reading": answer["reading"],
+            }
+            for check in rig.call("hub-0", "/v1/checks", body)[1]["checks"]:
+                learned = [{"text": check["finding"], "mark": "present"}]
+                order = rig.call("hub-1", "/v1/checks", body | {"learned": learned})[1]["order"]
+                changed += [order] * (sorted(order) != sorted(body["conditions"]))
+                moved += order != body["conditions"]
+    finally:
+        rig.start(rig.nodes[1:])
+    expect("Y19 what is learnt adds and drops nothing", moved and not changed, [moved, changed])
+
+
 def an_agent_asks(rig):
     words = [sys.executable, "-m", "concordance", "mcp", "--profile", rig.cluster / "client.toml"]
     with subprocess.Popen(
@@ -216,6 +272,9 @@ CASES = [
     counts_leave_only_by_consent,
     a_patient_among_reference_documents,
     marks_given_as_data,
+    values_are_read,
+    codes_get_their_names_sets,
+    advice_only_reorders,
     an_agent_asks,
     a_token_from_the_authority,
     a_new_signing_key,
