@@ -55,6 +55,8 @@ _WITHOUT_REVISION = (
     "note_shown",
     "announce_stops",
     "remove_service",
+    "reasons",
+    "checks",
 )
 # These are also under each service's path.
 _BY_SERVICE = (
