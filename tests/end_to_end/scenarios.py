@@ -24,9 +24,11 @@ def sets_from(cluster, hub, count=20):
 def whole_sets_from(cluster, hub, count=20):
     """The sets with every node's reply, since only the same replies need give the same set.
 
-    The hub must count every node before it is asked. It may still pass over one that is 10 ms late.
+    The hub must be ready to ask every node, as it does one that has failed earlier questions. It
+    may still pass over one that is 10 ms late.
     """
-    assert {each.name: each.missing for each in cluster.status(hub).nodes if each.missing} == {}
+    nodes = cluster.status(hub).nodes
+    assert [(e.name, e.missing) for e in nodes if e.missing and not e.failed_in_a_row] == []
     with Client(Profile([cluster.urls[hub]], cluster.token)) as client:
         return [_whole_set(client, each) for each in labelled(cluster)[:count]]
 
