@@ -14,6 +14,7 @@ from concordance.reading.questions import BY_NODES, MOST_WORDS, packed, read_que
 from concordance.reading.rules import Context, Reader, contexts
 from concordance.reading.terms.stems import term_of
 from concordance.reading.values.in_notes import read_notes
+from concordance.reading.values.people import person_in
 from concordance.reading.values.table import QUANTITIES
 from tests.search.corpora import scorer_of, snapshot_of
 
@@ -172,6 +173,34 @@ def test_a_finding_that_is_sent_as_data_gets_its_level(sent, text, mark):
 def test_a_value_that_is_sent_and_has_no_level_is_scored_as_its_words(sent):
     (read,) = read_question(as_question([sent])).findings
     assert not read.understood and packed([read]) == packed([Finding(sent.words)])
+
+
+@pytest.mark.parametrize(
+    ("text", "years", "sex"),
+    [
+        ("3 m/o with cough", 0.25, ""),
+        ("3 y F", 3, "F"),
+        ("A three-year-old boy", 3, "M"),
+        ("Sixteen year old female", 16, "F"),
+        ("6 month girl", 0.5, "F"),
+        ("aged two, male", 2, "M"),
+        ("A sixty-three-year-old man", 18, "M"),
+        ("Cough for 3 months, male", 18, "M"),
+        ("Rash 2 weeks. 3 weeks f/u", 18, ""),
+    ],
+)
+def test_a_childs_age_is_found_however_it_is_written(text, years, sex):
+    person = person_in(text)
+    assert (person.youngest, person.sex) == (pytest.approx(years), sex)
+
+
+def test_a_vital_sign_shares_no_word_with_other_findings():
+    vital, worded = "BP 160/100, pulse 110, RR 16", "high blood sugar, heart pain, abnormal rate"
+    terms, others = (
+        set(read_notes(Reader(term_of), [e])[0].terms.tolist()) for e in (vital, worded)
+    )
+    assert len(terms) == 4 and terms.isdisjoint(others)
+    assert packed(read_question("HR 110").findings) == packed([Finding("tachycardia")])
 
 
 def test_an_age_that_is_sent_as_data_counts():

@@ -57,7 +57,7 @@ def test_ages_numbers_and_sexes_are_shown_in_words(tmp_path):
     notes = ["Man, aged 45. Weight 45. Pulse 45. Diagnosis: syphilis."]
     found = phrases(counts(tmp_path, notes, floor=1, others=[]))
     assert {"man", "aged about 45", "about 45", "weight"} <= found.keys()
-    assert any({"low", "heart", "rate"} <= {*each.split()} for each in found)
+    assert "bradycardia" in found
 
 
 def test_two_tables_seldom_show_the_patient_who_tips_a_rounded_count(tmp_path):

@@ -10,6 +10,16 @@ from concordance.reading.values.people import Person
 from concordance.reading.values.table import QUANTITIES, TEMPERATURE, Quantity, Range, plain_unit
 
 _BEYOND = 2  # with its unit, a value is believed up to so many times its test's `most`
+_VITAL_SIGNS = {each.name for each in QUANTITIES if not each.is_of_blood}
+_CLINICAL_WORDS = {  # as notes have them. One high pressure is no "hypertension".
+    "low systolic blood pressure": "hypotension",
+    "low temperature": "hypothermia",
+    "low heart rate": "bradycardia",
+    "high heart rate": "tachycardia",
+    "low respiratory rate": "bradypnea",
+    "high respiratory rate": "tachypnea",
+    "low oxygen saturation": "hypoxemia",
+}
 _JUST = 1e-6
 _CACHED = 20_000
 
@@ -49,11 +59,15 @@ class Verdict(NamedTuple):
         return f"{'very ' * self.is_marked}{self.level.value} {self.name}"
 
     def scored(self, *, is_now: bool = True) -> str:
-        """A degree is one word with its test. Alone, it would liken all extreme values."""
-        plain = self._replace(is_marked=False).words(is_now=is_now)
-        return (
-            f"{plain} {self.words().replace(' ', '').replace('-', '')}" if self.is_marked else plain
-        )
+        """A degree is one word with its test. Alone, it would liken all extreme values.
+
+        So is a vital sign's level. Nearly every note has some, and their "high", "blood" and
+        "heart" would drown those of other findings. See journal/values.md.
+        """
+        words = self._replace(is_marked=False).words(is_now=is_now)
+        if self.name in _VITAL_SIGNS:
+            words = _CLINICAL_WORDS.get(words) or _as_one_word(words)
+        return f"{words} {_as_one_word(self.words())}" if self.is_marked else words
 
 
 def level_within(number: float, low: float = -math.inf, high: float = math.inf) -> Level:
@@ -92,6 +106,10 @@ def in_unit_of_ranges(value: Value) -> Sequence[float]:
         just, extreme = (-_JUST, quantity.least) if "<" in value.comparator else (_JUST, most)
         return [extreme, *(each + just * ("=" not in value.comparator) for each in numbers)]
     return numbers
+
+
+def _as_one_word(words: str) -> str:
+    return words.replace(" ", "").replace("-", "")
 
 
 def _judged(quantity: Quantity, number: float, normal: Range) -> tuple[Level, bool]:

@@ -23,16 +23,21 @@ _WHO = "|".join(each for each in {**_STAGES, **_SEXES} if len(each) > 1)
 _OTHER = "mother|father|sister|brother|sibling|son|daughter|wife|husband|partner|friend"
 _NOT_THEIRS = re.compile(
     rf"(?i)\b(?:(?:{_OTHER})(?: is| was|,)?|at|since|from|by|until|his|her|their|(?:ha[sd]|with) a)"
-    r"(?: the)? \(?$"
+    r"(?: the)? \(?$|\bfor $"
 )
 _SPAN = r"years?|yrs?|y|months?|mos?|mths?|weeks?|wks?|days?"
-_NUMBER = r"\d{1,3}(?:\.\d)?"
-_MAY_BE_AGE = re2.compile(
-    rf"(?i)\b(?:aged?[:,]? ?\d|{_NUMBER}[ -]?(?:(?:{_SPAN})[ -]o|y[/.]?o))".encode()
+_SPELLED = (  # from 1. Anyone older has an adult's ranges.
+    "one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|thirteen|fourteen|fifteen|"
+    "sixteen|seventeen|eighteen"
 )
+_COUNTS = {word: count for count, word in enumerate(_SPELLED.split("|"), 1)}
+_NUMBER = rf"(?:\d{{1,3}}(?:\.\d)?|(?:{_SPELLED})\b)"
+# As in "3 years old", "3 m/o", "3 y F" or "3 week boy". A lone "m" could be the sex.
+_OLD = rf"(?:{_SPAN})[ -](?:old|of age)|y[/.]?o|[mwd][/.]o|(?:{_SPAN})[ ,]{{1,2}}(?:{_WHO}|[mf])"
+_MAY_BE_AGE = re2.compile(rf"(?i)\b(?:aged?[:,]? ?{_NUMBER}|{_NUMBER}[ -]?(?:{_OLD}))".encode())
 _AGE = re.compile(
     rf"(?i)\b(?:aged?[:,]? ?(?P<aged>{_NUMBER})(?![\d/-])(?: ?(?P<aged_in>{_SPAN})\b)?"
-    rf"|(?P<old>{_NUMBER})[ -]?(?:(?P<old_in>{_SPAN})[ -](?:old|of age)|y[/.]?o)\b"
+    rf"|(?<!ty[ -])(?P<old>{_NUMBER})[ -]?(?P<old_in>{_OLD})\b(?!/)"
     rf"(?![ -](?:{_OTHER})\b))(?:[., ]+(?P<sex>[mf])\b(?!/))?"
 )
 # Under a year, it may be the age of a rash or a wound.
@@ -70,11 +75,14 @@ def person_in(text: str) -> Person:
     for hint in _MAY_BE_AGE.finditer(letters):
         if not (found := _AGE.match(text, hint.start())):
             continue
-        span = (found["aged_in"] or found["old_in"] or "y")[0].lower()
-        is_of_a_person = span == "y" or found["sex"] or _A_PERSON_FOLLOWS.match(text, found.end())
+        number, span = (found["aged"] or found["old"]).lower(), found["aged_in"] or found["old_in"]
+        span, last = (span or "y")[0].lower(), found[0].replace(",", " ").split()[-1].lower()
+        is_named = found["sex"] or last in _SEXES or last in _STAGES
+        is_of_a_person = span == "y" or is_named or _A_PERSON_FOLLOWS.match(text, found.end())
         if is_of_a_person and _is_theirs(text, found.start()):
-            years = float(found["aged"] or found["old"]) * _YEARS_IN[span]
-            return Person(years, years, (found["sex"] or _first(_SEXES, text, "")).upper())
+            count = _COUNTS.get(number) or float(number)
+            sex = found["sex"] or _SEXES.get(last) or _first(_SEXES, text, "")
+            return Person(count * _YEARS_IN[span], count * _YEARS_IN[span], sex.upper())
     return Person(*_first(_STAGES, text, ADULT), _first(_SEXES, text, ""))
 
 
