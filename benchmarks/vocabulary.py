@@ -20,6 +20,8 @@ from pathlib import Path
 from pkgutil import resolve_name
 from statistics import median
 
+import fastobo
+
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.files.vocabularies import read_vocabulary
 from concordance.lab.compare.rules import Recorded
@@ -38,13 +40,16 @@ PUBLIC = runpy.run_path(str(Path(__file__).parents[1] / "examples/public_workloa
 HOSPITALS = 40
 
 
-def wordings(terms, dice: random.Random) -> dict:
+def wordings(ontology: Path, dice: random.Random) -> dict:
     """Each gives a finding's wording from its name. One that HPO has since renamed stays."""
-    by_name = {each.name: each for each in terms}
-    synonyms = {name: each.synonyms + each.related for name, each in by_name.items()}
+    codes, synonyms = {}, {}
+    for frame in fastobo.load(str(ontology)):
+        for name in (each.name for each in frame if each.raw_tag() == "name"):
+            codes[name] = str(frame.id)
+            synonyms[name] = [each.synonym.desc for each in frame if each.raw_tag() == "synonym"]
     return {
         "names": lambda name: name,
-        "codes": lambda name: by_name[name].codes[0] if name in by_name else name,
+        "codes": lambda name: codes.get(name, name),
         "synonyms": lambda name: dice.choice(synonyms.get(name) or [name]),
     }
 
@@ -85,7 +90,7 @@ def figures(catalogue, cases: list[ScoredQuestion], heldout: list[ScoredQuestion
     return f"{size:.2f} at {coverage:.1%}"
 
 
-def compare(files: dict, cases: dict, word_note, ways: dict, jobs: int) -> None:
+def compare(files: dict, cases: dict, word_note, ways: dict, jobs: int, indexed=str) -> None:
     """`word_note` and each of the `ways` give a case's text. The first way is the usual one."""
     catalogue = Catalogue([Condition(each["text"], each["id"]) for each in files["catalogue"]])
     rows, calibrating = files["calibration"] + files["heldout"], len(files["calibration"])
@@ -99,7 +104,7 @@ def compare(files: dict, cases: dict, word_note, ways: dict, jobs: int) -> None:
     distinct = list(dict.fromkeys(each for some in asked.values() for each in some))
     hospitals = [
         [
-            each | {"text": word_note(cases[text]) + filed + diagnosis}
+            each | {"text": indexed(word_note(cases[text]) + filed + diagnosis)}
             for each in files[f"hospital-{number:02}"]
             for text, filed, diagnosis in [each["text"].rpartition(" Filed under: ")]
         ]
@@ -141,6 +146,7 @@ def main() -> None:
     parser.add_argument("phenopackets", type=Path)
     parser.add_argument("ontology", type=Path)
     parser.add_argument("--notes", choices=("names", "synonyms"), default="names")
+    parser.add_argument("--indexed", action="store_true", help="nodes have the vocabulary too")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
@@ -148,14 +154,15 @@ def main() -> None:
     stored, compiling_s = timed(compiled, terms)
     vocabulary, loading_s = timed(Vocabulary, stored)
     files, cases = workload(options.phenopackets, options.seed)
-    words = wordings(terms, random.Random(options.seed))
+    words = wordings(options.ontology, random.Random(options.seed))
     plain = {label: partial(sentence, word=word) for label, word in words.items()}
     ways = {
         f"{label}, with the vocabulary": lambda case, way=way: vocabulary.reworded(way(case))
         for label, way in plain.items()
     }
-    for some in plain, ways:
-        compare(files, cases, plain[options.notes], some, options.jobs)
+    compare(files, cases, plain[options.notes], plain, options.jobs)
+    indexed = vocabulary.in_both_wordings if options.indexed else str
+    compare(files, cases, plain[options.notes], ways, options.jobs, indexed)
     print(
         f"{len(vocabulary):,} findings in {len(stored):,} bytes: reading {reading_s:.1f} s,",
         end=" ",
@@ -166,6 +173,9 @@ def main() -> None:
         time_questions(vocabulary, f"median question in {label}", list(map(way, asked)))
     longest = " ".join(map(plain["synonyms"], asked))[:15_000]
     time_questions(vocabulary, "15,000 characters", [longest] * 5)
+    notes = list(map(plain["synonyms"], asked))
+    _, took_s = timed(list, map(vocabulary.in_both_wordings, notes))
+    print(f"notes: {sum(map(len, notes)) / took_s / 1e6:.1f} MB a second")
 
 
 if __name__ == "__main__":

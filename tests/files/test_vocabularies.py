@@ -50,11 +50,13 @@ def read(tmp_path):
 
 
 @pytest.mark.parametrize("name", ["terms_obo", "terms_OBO_gz", "terms_txt"])
-def test_obo_gives_codes_old_and_new_and_all_but_broad_synonyms(read, name):
+def test_obo_gives_codes_old_and_new_and_synonyms_but_only_suggests_for_broad_ones(read, name):
     vocabulary = read(**{name: OBO})
     for text in "XO:0000001", "XO:0000011", "XO:0000002", "quivering atria", "irregular atria":
         assert vocabulary.reworded(text) == "Atrial fibrillation"
     assert vocabulary.reworded("heart trouble") == "heart trouble"
+    (broad,) = vocabulary.annotated([Finding("heart trouble")])
+    assert not broad.understood and broad.may_mean == ("Atrial fibrillation",)
 
 
 def test_usual_short_forms_join_a_vocabulary_that_has_their_meanings(read):

@@ -1,3 +1,4 @@
+import json
 import os
 import shutil
 import signal
@@ -15,6 +16,10 @@ from concordance.node import snapshots
 from concordance.node.scorer import open_configured
 from concordance.node.search.documents import stored_documents
 from concordance.node.search.scorer import open_scorer
+from concordance.reading.rules import Context, Reader, contexts
+from concordance.reading.terms.stems import term_of
+from concordance.reading.vocabulary import Vocabulary, compiled
+from concordance.reading.vocabulary_terms import Term
 from tests.clusters import concordance
 from tests.node.remembering import build, ensure
 from tests.search.corpora import snapshot_of, supported
@@ -216,3 +221,19 @@ def test_a_node_remembers_its_exclusions_until_it_is_told_to_forget(tmp_path):
     with pytest.raises(ConcordanceError, match="notes that this node excludes"):
         ensure(tmp_path, snapshots.build(tmp_path / "far", [notes]))
     assert index("c", forget_exclusions=True) == index() == "abdef"
+
+
+def test_a_vocabulary_adds_names_to_the_notes_with_the_marks_of_their_synonyms(tmp_path):
+    vocabulary = Vocabulary(
+        compiled([Term("Seizure", [], ["fits"]), Term("Pyrexia", [], ["fever"])])
+    )
+    notes = ["No cough, fits\n\nfever\nFamily history: gout", "Yellow fever", "cough\n\nrash"]
+    rows = (json.dumps({"id": str(at), "text": each}) for at, each in enumerate(notes))
+    (path := tmp_path / "notes.jsonl").write_text("\n".join(rows))
+    snapshot = snapshots.build(tmp_path / "data", [path], vocabulary=vocabulary)
+    marked, diagnosis, plain = (each.text for each in stored_documents(snapshot))
+    assert diagnosis == "Yellow fever\n\nYellow Pyrexia" and plain == notes[-1]
+    reading = Reader(term_of).read([marked])
+    marks = dict(zip(reading.terms.tolist(), contexts(reading.marks).tolist(), strict=True))
+    terms = Reader(term_of).read(["fits seizure fever pyrexia"]).terms.tolist()
+    assert [marks[each] for each in terms] == 2 * [Context.NEGATED] + 2 * [Context.PRESENT]

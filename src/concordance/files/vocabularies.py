@@ -64,10 +64,7 @@ def _checked(path: Path, term: Term) -> Term:
 
 
 def _from_obo(path: Path, text: str) -> Iterator[Term]:
-    """An obsolete term's code leads to the term that replaces it, if there is just one.
-
-    A broad synonym is left out, since a patient who has that may not have the term.
-    """
+    """An obsolete term's code leads to the term that replaces it, if there is just one."""
     try:
         frames = [e for e in fastobo.loads(text, threads=1) if isinstance(e, obo.TermFrame)]
     except SyntaxError as error:
@@ -81,7 +78,9 @@ def _from_obo(path: Path, text: str) -> Iterator[Term]:
                     term.name = clause.name
                 case obo.AltIdClause():
                     term.codes.append(str(clause.alt_id))
-                case obo.SynonymClause(synonym=synonym) if synonym.scope != "BROAD":
+                case obo.SynonymClause(synonym=synonym) if synonym.scope == "BROAD":
+                    term.broader.append(synonym.desc)
+                case obo.SynonymClause(synonym=synonym):
                     is_sure = synonym.scope == "EXACT" and not is_short_form(synonym.desc)
                     (term.synonyms if is_sure else term.related).append(synonym.desc)
                 case obo.IsObsoleteClause():

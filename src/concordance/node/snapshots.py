@@ -17,10 +17,17 @@ from tempfile import TemporaryDirectory, TemporaryFile
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from concordance.durable import make_folder, sync_path, write_durably
 from concordance.errors import ConcordanceError
-from concordance.files.documents import Document, ReadOptions, read_documents, source_files
+from concordance.files.documents import (
+    MAX_DOCUMENT_CHARACTERS,
+    Document,
+    ReadOptions,
+    read_documents,
+    source_files,
+)
 from concordance.files.exclusions import ExclusionFilter, Exclusions
 from concordance.files.omissions import Omissions
 from concordance.files.references import Reference, read_references
@@ -41,6 +48,7 @@ from concordance.node.search.manifest import (
     read_manifest,
     unusable,
 )
+from concordance.reading.vocabulary import Vocabulary
 from concordance.wire.draw_marks import with_check
 
 log = logging.getLogger(__name__)
@@ -93,6 +101,7 @@ def build(
     progress: Callable[[int], None] = lambda documents: None,
     *,
     reference: Sequence[Path] = (),  # sources of documents that are about no patient
+    vocabulary: Vocabulary | None = None,  # whose names are added to the notes
     options: ReadOptions | None = None,
     omissions: Omissions | None = None,
     tell: Callable[[str], None] = log.info,
@@ -134,7 +143,8 @@ def build(
         names = stored_names.StoredNames(excluding)
         with ReferenceWriter(directory) as writer:
             notes = _notes(sources, reference, options, omissions, directory, names, writer.add)
-            write_snapshot(directory, names.meeting(excluding.apply(notes, omissions)), progress)
+            notes = names.meeting(excluding.apply(notes, omissions))
+            write_snapshot(directory, _with_names(notes, vocabulary), progress)
             writer.finish()
         names.write(directory)
         date_notes(directory, notes_until_s)
@@ -195,6 +205,16 @@ def rehearse(
     if not found:
         raise Collapse("the sources hold no document to index")
     return found[_CODED]
+
+
+def _with_names(notes: Iterator[Document], vocabulary: Vocabulary | None) -> Iterator[Document]:
+    """A note that would then be too long stays as it is."""
+    if not vocabulary:
+        return notes
+    pairs = ((each, vocabulary.in_both_wordings(each.text)) for each in notes)
+    return (
+        e if len(text) > MAX_DOCUMENT_CHARACTERS else replace(e, text=text) for e, text in pairs
+    )
 
 
 def _notes(

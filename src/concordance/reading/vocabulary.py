@@ -43,9 +43,11 @@ _SHOUTED_WORD = re.compile(r"[A-Z]{7}")
 _BETWEEN_ITEMS, _BETWEEN_SENTENCES = frozenset(",;.\n()[]"), frozenset(";.\n")
 _DENIALS = "no ", "not ", "without "
 _BESIDE_ITS_CODE = re.compile(r" *(?:([(\[])|[-:=])? *")
+_BLANK_LINE = re.compile(r"\n[ \t\r]*\n")
+_BROADER = 3  # the last rank of a wording
 _CACHED = 10_000
 
-Meaning = int | tuple[int, ...]  # the place of a name, or of several if it is ambiguous
+Meaning = int | tuple[int, ...]  # the place of a name, or of all that it may mean
 
 
 class _Stored(Struct, array_like=True):
@@ -77,7 +79,8 @@ def compiled(terms: Iterable[Term]) -> bytes:
             place = places.setdefault(_as_wording(name), len(names))
             names += [name] * (place == len(names))
         codes |= {each: place for each in own if each not in codes}
-        for rank, texts in enumerate(([names[place]], [name, *term.synonyms], term.related)):
+        kinds = [names[place]], [name, *term.synonyms], term.related, term.broader
+        for rank, texts in enumerate(kinds):
             for text in texts:
                 ranked[wording := _as_wording(text)].add((rank, place))
                 if is_short_form(wording) and _NO_WORD.fullmatch(wording.lower()):
@@ -119,6 +122,18 @@ class Vocabulary:
             findings.append(new if growth <= room else each)
             room -= growth * (growth <= room)
         return question if findings == [*given] else as_question(findings, text_beside(question))
+
+    def in_both_wordings(self, note: str) -> str:
+        """Each paragraph that it would reword is followed by its new form.
+
+        The old one stays, since a diagnosis's name may hold a finding's synonym. No heading or
+        denial reaches past a blank line, so both are read with the same marks.
+        """
+        paragraphs = _BLANK_LINE.split(note)
+        pairs = [(each, self.reworded(each)) for each in paragraphs]
+        if all(old == new for old, new in pairs):
+            return note
+        return "\n\n".join(each for pair in pairs for each in dict.fromkeys(pair))
 
     def annotated(self, reading: Sequence[Finding]) -> list[Finding]:
         """Says what was not understood, and keeps each from being reworded if it is sent back."""
@@ -246,7 +261,7 @@ def _meaning(ranked: set[tuple[int, int]]) -> Meaning:
     """A name outranks a synonym, and that a related one."""
     best = min(ranked)[0]
     places = sorted(place for rank, place in ranked if rank == best)
-    return places[0] if len(places) == 1 else tuple(places)
+    return places[0] if len(places) == 1 and best < _BROADER else tuple(places)
 
 
 def _may_end(wording: str, name: str, next_word: str) -> bool:

@@ -127,6 +127,12 @@ def index(
     quotes: Quotes = None,
     skip_without_patient: SkipWithoutPatient = False,
     lag_days: LagDays = 0,
+    # Where notes had HPO's synonyms, it cut sets from 17 to 7. Off because it reads only 1.6 MB a
+    # second. Give the service's files if it has a vocabulary. See journal/vocabulary.md.
+    vocabulary: Annotated[
+        list[Path] | None,
+        Option(metavar="FILE", help="As for `calibrate`. The notes' synonyms get their names too."),
+    ] = None,
     # Off by default: see `allow_shrink` in node/snapshots.py.
     allow_shrink: Annotated[
         bool,
@@ -147,11 +153,13 @@ def index(
     from concordance.files.omissions import Omissions
     from concordance.files.plain import Columns
     from concordance.files.settings import read_settings
+    from concordance.files.vocabularies import read_vocabulary
     from concordance.node import running, snapshots
     from concordance.node.config import NodeConfig
     from concordance.node.exclusions_file import ExclusionsFile
     from concordance.node.search.manifest import read_manifest
     from concordance.node.witnesses import witnessed
+    from concordance.reading.vocabulary import Vocabulary, compiled
 
     if not (sources or reference):
         raise typer.BadParameter("name the sources of notes, or give --reference")
@@ -160,7 +168,7 @@ def index(
     options = read_options(settings, columns, quotes, skip_without_patient)
     options, until_s = lagging(options, lag_days)
     exclusions = listed_ids(exclude_patients, exclude_notes, exclude)
-    omissions = Omissions()
+    terms, omissions = read_vocabulary(vocabulary or ()), Omissions()
     try:
         with (
             witnessed(settings, warn, needs_majority=not offline),
@@ -177,6 +185,7 @@ def index(
                 exclusions,
                 lambda count: status.update(f"{count:,} documents read"),
                 reference=_paths(reference or []),
+                vocabulary=Vocabulary(compiled(terms)),
                 options=options,
                 omissions=omissions,
                 tell=say,
