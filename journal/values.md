@@ -35,7 +35,7 @@ lacks. That needs a new fingerprint, which only a snapshot with `has_values` get
 held to every age, since nobody sees its reading first. Charts go by LOINC code only, as `Glucose` may be of urine.
 
 **No `hyponatremia`.** In a note with no codes that word would count as a diagnosis, and `hypertension` would for every high reading.
-A hospital can learn the synonym. The exception is `fever`.
+A hospital can learn the synonym. Vital signs are the exception, [below](#vital-signs).
 
 ## Wrong guesses
 
@@ -47,21 +47,35 @@ No text of `synth`, Banking77 or Phenopackets now reads differently. Eight of CL
 
 These are eight general hospitals of 20,000 notes, with 4,000 cases and 4,000 held-out questions, by `benchmarks/set_sizes.py`.
 `benchmarks/values.py` turned four in five findings such as `raised sodium` into values. It draws them by the same table, so this
-shows what reading gains, and nothing of whether the ranges are right. Seed 741 was first looked at once the reader was final.
+shows what reading gains, and nothing of whether the ranges are right. Nothing was tuned on seed 741, though it
+was measured before the change to vital signs too.
 
 | Workload | No list, before | After | Lists of 50, before | After |
 |---|---|---|---|---|
-| With values, seed 741 | 31.2, 97.2% | 25.8, 97.2% | 14.3, 97.8% | 13.8, 97.8% |
-| In words, seed 741 | 25.4, 97.3% | 26.5, 97.2% | 13.4, 97.9% | 13.8, 97.7% |
-| In words, seed 74 | 29.2, 96.8% | 31.2, 97.0% | 12.6, 97.0% | 13.5, 97.1% |
+| With values | 31.2, 97.2% | 26.9, 97.2% | 14.3, 97.8% | 13.6, 97.6% |
+| In words | 25.4, 97.3% | 25.9, 97.4% | 13.4, 97.9% | 13.4, 97.6% |
 
-A set's size is noisy. The mean logarithm of the right answer's rank, over four hospitals, is steadier. It went from 0.842 to 0.802,
-from 0.779 to 0.785, and from 0.858 to 0.867.
+## Vital signs
 
-**Sets of the workload in words grew by 3 to 7%.** Its questions have no values, but each of its notes has a random blood pressure
-and pulse. Their levels share `high`, `low`, `blood` and `heart` with real findings. In a first version on seed 74, that measure was 0.862.
-With each vital sign's level as one word it was 0.857, and with shorter names 0.873. One word was not chosen: `BP 80/40` would no longer
-match `low blood pressure`, or a chart's `Low Systolic blood pressure`, and real vital signs are not noise.
+At first a vital sign's level was scored in its words too, as `high systolic blood pressure`. **That made sets larger on a workload
+whose questions have no values.** Each of its notes has a random blood pressure and pulse, whose `high`, `low`, `blood` and `heart`
+are also those of real findings. Eight hospitals showed 3 to 7%, which was wrongly accepted as a small price for matching `low blood pressure`.
+Shorter names were no better. Now each level is one word, which is `tachycardia` or the like where notes have one.
+
+These are 40 general hospitals of seed 606, on one split, by `benchmarks/harvest.py` and `benchmarks/shared_model.py`.
+
+| | No values read | Levels in words | As one word |
+|---|---|---|---|
+| No guide, stalled | 14.5 | 15.6 | 14.5 |
+| No guide, worst attack | 25.9 | 27.9 | 25.8 |
+| Guide, stalled | 9.2, 96.5% | 10.3, 96.8% | 10.0, 96.9% |
+| Guide, poisoned by `merge`, worst attack | 12.4 | 12.9 | 12.4 |
+| The guide's model at exactly 95% of 19,000 cases | 7.07 | 7.49 | 7.18 |
+| Its mean logarithm of the right answer's rank | 0.577 | 0.593 | 0.578 |
+
+So most of the guide's remaining gap is where its bar fell. The price is that `BP 80/40` matches `hypotension` but not `low blood pressure`,
+and that a chart's `High Heart rate` matches no note's `HR 130`. Laboratory results keep their words, and a hospital whose every note has
+abnormal ones may suffer in the same way. That was not measured.
 
 ## Cost
 
