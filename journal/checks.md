@@ -53,3 +53,17 @@ and the showing of a set have them. `GET /v1/catalogue` leaves them out too, for
 
 Cards were alphabetical, so that nobody would take the first for the answer. That put a condition with no support above the best supported one.
 They now share `wire/sections.py` with the terminal, and say that the diagnosis may be in any place.
+
+## What a second reading found
+
+Advice and the reading of values were built side by side, and did not meet. Each of these now has a test in `hub/test_checks.py`.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Twenty cases with a low sodium gave no check. If five had one number, the check was "low sodium 121 mmol/L". | A finding's key and wording had its number. | They have only its level, without "very". |
+| "Na 112" or "Na 140" as a result moved nothing, and the check came again. | Results got no levels. | They do, by the age in the first question. A level rules out its test's others. |
+| A check that was given back as it stood moved nothing. | A vocabulary renamed the level, which it never does in a case. | A check's own wording is left as it is. |
+| After "mother has a rash" or "rule out rash", the patient's own rash was neither suggested nor weighed. | Any mark settled a finding. | Only present and absent do. |
+
+On 7 hospitals, two liars that flooded, planted or hid changed no check for a given set. A second service, a token that was limited to it, a
+removed case and a bridge behaved as the manual says. The floor counts cases, so five unlike tellings of one patient pass it.

@@ -1,6 +1,7 @@
 """What to check next: that it tells conditions apart, keeps the set, and shows no patient."""
 
 import json
+from collections import Counter
 
 import msgspec
 import pytest
@@ -12,7 +13,18 @@ from concordance.client.errors import InvalidRequest
 from concordance.epoch.record import Calibration, CalibrationQuestion, History, ScoredQuestion
 from concordance.hub.checks.case_counts import FLOOR, counts_in, key_of
 from concordance.hub.checks.choosing import checks_for
-from concordance.wire.api import Answer, Check, Checks, ChecksRequest, Finding, KeptCandidate, Term
+from concordance.reading.findings import as_question
+from concordance.reading.questions import read_question
+from concordance.wire.api import (
+    Answer,
+    CalibrationRequest,
+    Check,
+    Checks,
+    ChecksRequest,
+    Finding,
+    KeptCandidate,
+    Term,
+)
 from tests.clusters import calibrate, concordance, labelled
 
 CONDITIONS = ("flu", "gout", "measles", "mumps")
@@ -64,6 +76,53 @@ def test_nothing_known_is_suggested_or_weighed_twice():
     found = advice(["flu", "measles"], others)
     assert found.order == ["flu", "measles"]
     assert found.unweighed == ["family history of rash", "hiccups"]
+
+
+@pytest.mark.parametrize("mark", ["relative", "sought"])
+def test_a_finding_that_is_not_known_of_the_patient_is_still_open(mark):
+    other, both = Finding("rash", mark), ["flu", "measles"]
+    assert advice(both, reading=[other]).checks == advice(both, [other]).checks
+    assert advice(both, reading=[other]).checks == advice(both).checks != []
+    assert advice(both, [Finding("rash")], [other]).order == ["measles", "flu"]
+    assert advice(both, [other, Finding("rash")]).order == ["measles", "flu"]
+
+
+def counts_of_values(test, flu, gout):
+    values = [("flu", each) for each in flu] + [("gout", each) for each in gout]
+    return counts_of((f"{test} {e}, sign {name}{at}", name) for at, (name, e) in enumerate(values))
+
+
+SODIUM = counts_of_values("Na", flu=range(110, 130), gout=[140] * 20)
+
+
+@pytest.mark.parametrize("values", [range(110, 130), [121] * 20])
+def test_a_value_is_counted_by_its_level_and_no_patients_number_is_shown(values):
+    counts = counts_of_values("Na", flu=values, gout=[140] * 20)
+    assert advice(["gout", "flu"], counts=counts).checks == [Check("low sodium", ["flu"], ["gout"])]
+
+
+@pytest.mark.parametrize(
+    ("result", "first"),
+    [
+        (Finding("low sodium"), "flu"),
+        (Finding("Na 112"), "flu"),
+        (Finding(code="LOINC:2951-2", value=128, unit="mmol/L"), "flu"),
+        (Finding("Na 140"), "gout"),
+        (Finding("Na 158"), "gout"),
+    ],
+)
+def test_any_value_of_a_test_settles_its_check(result, first):
+    found = advice(sorted(["flu", "gout"], key=first.__eq__), [result], counts=SODIUM)
+    assert (found.order[0], found.checks, found.unweighed) == (first, [], [])
+    reading = read_question(as_question([result])).findings
+    assert advice(["flu", "gout"], reading=reading, counts=SODIUM).checks == []
+
+
+@pytest.mark.parametrize(("age", "first"), [("45 year old", "flu"), ("2 month old", "gout")])
+def test_a_value_that_is_learnt_is_judged_by_the_age_in_the_first_question(age, first):
+    counts = counts_of_values("heart rate", flu=[130] * 20, gout=[70] * 20)
+    conditions = sorted(["flu", "gout"], key=first.__eq__)
+    assert advice(conditions, [Finding("heart rate 130")], [Finding(age)], counts).order[0] == first
 
 
 def test_too_few_cases_never_speak_against_a_condition():
@@ -181,3 +240,19 @@ def test_what_was_learnt_is_read_by_the_services_vocabulary(make_cluster):
         calibrate(cluster, vocabulary=[Term(name, ["HP:0000001"])])
         assert client.checks(answer, coded) == client.checks(answer, [Finding(name)])
         assert client.checks(answer, coded).unweighed == []
+
+
+def test_a_check_that_is_given_back_is_not_reworded(make_cluster):
+    """A value's level may be a vocabulary's synonym of something else."""
+    cluster = make_cluster(hubs=1)
+    cases = [each for each in labelled(cluster, "calibration") if each.group != "rare"][:500]
+    (condition, _), (rival, _) = Counter(each.answer for each in cases).most_common(2)
+    for each in cases:
+        each.question += " Na 121." * (each.answer == condition)
+    vocabulary = [Term("hyponatremia", synonyms=["low sodium"])]
+    with Client.from_profile(cluster.profile) as client:
+        client.calibrate(CalibrationRequest(questions=cases, vocabulary=vocabulary))
+        kept = [KeptCandidate(rival, 0), KeptCandidate(condition, 0)]
+        answer = Answer("id", 1, 0.95, True, kept, [], [])
+        found = client.checks(answer, [Finding("low sodium")])
+        assert (found.order, found.unweighed) == ([condition, rival], [])

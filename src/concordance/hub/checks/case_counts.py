@@ -15,6 +15,7 @@ from concordance.epoch.record import Calibration, CalibrationQuestion, EpochReco
 from concordance.hub.cases.case_list import list_of
 from concordance.reading.findings import Finding
 from concordance.reading.questions import packed, read_question, unpacked
+from concordance.reading.values.levels import VERDICTS, Level, Verdict
 from concordance.wire.catalogue import fold
 
 FLOOR = 5  # a hospital's default
@@ -26,6 +27,7 @@ _NOT_THE_FINDING = re.compile(
     r"| (?:for|since|over) (?:the )?(?:last |past )?(?:\w+ )?(?:hour|day|week|month|year)s?$"
     r"|^(?:what|which|why|how)\b.*"
 )
+_VERDICTS = {each.words().lower(): each for each in VERDICTS}
 
 Key = bytes  # what two wordings of a finding share: their stems
 
@@ -43,6 +45,17 @@ class CaseCounts(NamedTuple):
 def key_of(finding: Finding) -> Key:
     """Whatever its mark. It is empty if the words name no finding."""
     return unpacked(packed([Finding(_wording_of(finding))]))[0]
+
+
+def results_in(finding: Finding) -> dict[Key, bool]:
+    """Whether the patient has each thing that it settles. A level rules out its test's others."""
+    if finding.mark not in ("present", "absent"):
+        return {}
+    is_present, verdict = finding.mark == "present", _VERDICTS.get(finding.text.lower())
+    others: list[Verdict] = []
+    if verdict and is_present != (verdict.level is Level.NORMAL) and not finding.past:
+        others = [Verdict(verdict.name, level) for level in (Level.LOW, Level.HIGH)]
+    return {key_of(Finding(each.words())): False for each in others} | {key_of(finding): is_present}
 
 
 def counts_in(_: EpochRecord | None, calibration: Calibration) -> CaseCounts:
@@ -91,6 +104,9 @@ def _read(asked: CalibrationQuestion) -> _Case:
 
 
 def _wording_of(finding: Finding) -> str:
+    """A value goes by its level, without its number or its degree."""
+    if finding.mark == "present" and (verdict := _VERDICTS.get(finding.text.lower())):
+        return verdict._replace(is_marked=False).words()
     return _NOT_THE_FINDING.sub("", " ".join(finding.words.split()))
 
 

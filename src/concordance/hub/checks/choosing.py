@@ -14,8 +14,9 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from concordance.hub.checks.case_counts import FLOOR, CaseCounts, Key, key_of
+from concordance.hub.checks.case_counts import FLOOR, CaseCounts, Key, results_in
 from concordance.reading.findings import Finding, in_words
+from concordance.reading.values.in_questions import with_levels
 from concordance.wire.api import Check, Checks
 from concordance.wire.catalogue import fold
 
@@ -38,19 +39,19 @@ def checks_for(
     learned: Sequence[Finding],
 ) -> Checks:
     """`conditions` is the first set, in its order, and `reading` is what it already weighs."""
-    names, settled = list(map(fold, conditions)), set(map(key_of, reading))
+    names, settled = list(map(fold, conditions)), set[Key]().union(*map(results_in, reading))
     weights, unweighed = np.arange(1.0, len(names) + 1) ** -_FALL, []
     before = weights / weights.sum()
     known = _Known(counts, names)
-    for finding in learned:
-        key, is_own = key_of(finding), finding.mark in ("present", "absent") and not finding.past
-        if is_own and key not in settled and key in known.keys:
-            [shares] = known.shares([key], before)[0]
-            weights *= shares if finding.mark == "present" else 1 - shares
-            weights /= weights.max()
-        else:
+    for finding in with_levels(learned, beside=reading):
+        results = {} if finding.past else results_in(finding)
+        if not (keys := [key for key in results if key in known.keys and key not in settled]):
             unweighed.append(in_words(finding))
-        settled.add(key)
+        for key in keys:
+            [shares] = known.shares([key], before)[0]
+            weights *= shares if results[key] else 1 - shares
+            weights /= weights.max()
+        settled.update(results)
     order = np.argsort(-weights, kind="stable").tolist()
     first = order[:_MOST_COMPARED]
     known = _Known(counts, [names[at] for at in first])

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from concordance.hub.checks.case_counts import CaseCounts, counts_in
 from concordance.hub.checks.choosing import checks_for
 from concordance.hub.config import TokenEntry
@@ -25,7 +27,9 @@ class Checking:
         asked = await read_body(request, ChecksRequest)
         epoch = await self._epochs.wait_for(service=service_in(request))
         counts, number = await self._counts(epoch), epoch.record.number
-        given = as_question(asked.learned) if asked.learned else ""
+        named = set(counts.wordings.values())  # as checks have them, so they need no rewording
+        own = [replace(e, verbatim=True) if e.text in named else e for e in asked.learned]
+        given = as_question(own) if own else ""
         learned = findings_given(epoch.vocabulary.reworded(given))
         return as_json(checks_for(counts, number, asked.conditions, asked.reading, learned))
 

@@ -61,14 +61,17 @@ class SetAside:
                 yield replace(finding, text=piece)
 
 
-def with_levels(findings: Sequence[Finding]) -> list[Finding]:
-    """Each value becomes its level in words, or else is marked as not understood."""
+def with_levels(findings: Sequence[Finding], beside: Sequence[Finding] = ()) -> list[Finding]:
+    """Each value becomes its level in words, or else is marked as not understood.
+
+    The patient's age and sex may be among the findings `beside` these.
+    """
     levelled, person = list[Finding](), None
     for each in findings[:_MOST]:
         if (values := _values_of(each)) is None:
             levelled.append(each)
             continue
-        own = (e.words for e in findings if e.mark == "present" and not e.past)
+        own = (e.words for e in chain(beside, findings) if e.mark == "present" and not e.past)
         person = person or person_in(", ".join(own))
         found = list(filter(None, (_at_its_level(each, value, person) for value in values)))
         is_whole = found and len(found) == len(values)
