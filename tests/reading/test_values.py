@@ -52,16 +52,23 @@ TYPED = {
     "newborn, HR 90": "newborn | low heart rate",
     "3 day old rash, HR 150": "3 day old rash | high heart rate",
     "Asthma since age 2, HR 140": "Asthma since age 2 | high heart rate",
+    "K 3·9, CRP up at 200, Hb fell to 7": "no abnormal potassium | high CRP | low hemoglobin",
+    "BP 80/40 110 bpm": "low systolic blood pressure | low diastolic blood pressure | 110 bpm",
+    "CRP 200 Jan, HR 120 100 mg given": "high CRP | Jan | high heart rate | 100 mg given",
     "Urine dark. Bili 300": "Urine dark | high bilirubin",
 }
 UNCLEAR = [
     *("glucose 20", "Hb 12.5", "CRP 5", "neutrophils 60", "Na 121 mg/dL", "K 7.2 mg/kg", "K 72"),
     *("child, HR 110", "2 day old, bilirubin 200", "urine sodium 120", "low K 7.2", "Na 121-140"),
     *("CSF: glucose 1.2 mmol/L", "Urinalysis:\npH 7\nWBC 20", "BP 120", "K > 4"),
+    *("creatinine rose 0.3 mg/dL", "HR up 30", "SBP dropped about 40", "ferritin 1 200"),
+    "platelets 45 000/uL",
 ]
 NO_VALUES = [
     *("vitamin K 10 mg", "calcium 500 mg", "aspirin 75 mg 1 daily", "CA 125", "CA 19-9", "T4, P53"),
     *("low sodium 3 days", "target BP 130/80", "hold for SBP < 90", "walked 45M", "a 16F catheter"),
+    *("ALT 5×ULN", "ALT 10 fold", "ALT 3 ULN", "INR 3 Jan was 1.0", "glucose 1 hour 200"),
+    *("never had T 39", "no documented temperature 38.5", "no episodes of glucose 2"),
     *(
         "100 mL/hr 120",
         "T78.3",

@@ -35,8 +35,9 @@ _LEAD = re.compile(
     rf"(?i)(?P<name>{_NAMES})(?P<link>(?: +(?:{_LINKS})){{0,5}}[ \t*|]*+(?:[:=~(–-][ \t*|]*+)?"
     r"(?:(?P<comparator>[<>]=?|[≤≥]) ?)?)(?=\.?\d$)"
 )
+_A_CHANGE = re.compile(r"(?i)\b(?:up|down|rose|fell|dropped)(?: +(?:about|around|only))?[ ~<>]*$")
 _LONGEST_LEAD = 100
-_NUMBER = r"(?>[1-9]\d{0,2}(?:,\d{3}){1,2}(?!\d)|\d{1,7}(?:\.\d{1,4}|,\d\d?(?![\d,]))?|\.\d{1,4})"
+_NUMBER = r"(?>[1-9]\d{0,2}(?:,\d{3}){1,2}(?!\d)|\d{1,7}(?:[.·]\d{1,4}|,\d\d?(?![\d,]))?|\.\d{1,4})"
 _PER = r"(?:[dmuµμn]?l|mcl|mm[3³]|cmm|min(?:ute)?|hr?|[km]?g|m?mol|m[2²]|day|24 ?h|hpf)"
 _UNIT = (
     rf"(?:[x×*] ?)?10[\^*e]?[39³⁹] ?/ ?{_PER}|ml/min/1[.,]73 ?m\^?[2²]"
@@ -47,13 +48,24 @@ _UNIT = (
 _A_DOSE_OR_TIME = (
     r"[ -]?(?:mg|g|gm|grams?|mcg|[uµμ]g|ml|l|iu|units?|tab(?:let)?s?|caps?(?:ule)?s?|bags?|"
     r"doses?|times|x(?! ?10)|daily|od|bd|bid|tds|tid|[ap]m|min(?:ute)?s?|h(?:ou)?rs|hours?|"
-    r"days?|weeks?|months?|years?|yrs?|y/?o|phosphate)\b(?![ :=]{1,2}\d)"
+    r"days?|weeks?|months?|years?|yrs?|y/?o|phosphate)\b(?![ :=]{1,2}\d)| hours?\b"
+)
+_A_MULTIPLE = r" ?(?:×(?! ?10)|(?:fold|uln)\b(?![ :=]{1,2}\d))"
+_A_DATE = (
+    r"(?:[12]?\d|3[01]) (?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|(?-i:May)|june?|july?|"
+    r"aug(?:ust)?|sept?|oct|nov|dec|(?:septem|octo|novem|decem)ber)\b"
+)
+# After a whole number, they may be its thousands, as in "1 200", or the next result.
+_THREE_DIGITS = (
+    r"(?<![.,·/]\d)(?<![.,·/]\d\d)(?<!/\d{3})[ \u2009\u202f]\d{3}"
+    rf"(?![\d%]|[.,/]\d|{_A_DOSE_OR_TIME})"
 )
 _RESULT = re.compile(
-    rf"(?i)(?:{_NUMBER} ?(?:-{{1,2}}>|→) ?){{0,6}}"  # earlier results
+    rf"(?i)(?!{_A_DATE})(?:{_NUMBER} ?(?:-{{1,2}}>|→) ?){{0,6}}"  # earlier results
     rf"(?P<number>{_NUMBER})(?: ?/ ?(?P<lower>\d{{2,3}}))?+"
-    rf"(?P<more>(?:(?:[-–/]| to ){_NUMBER}){{1,6}})?+"
-    rf"(?:[ \t|]{{0,8}}+(?P<unit>{_UNIT})(?![\w/+-])|(?!{_A_DOSE_OR_TIME}|-[a-z]))(?![\w%]|[.:]\d)"
+    rf"(?P<more>(?:(?:[-–/]| to ){_NUMBER}|{_THREE_DIGITS}){{1,6}})?+"
+    rf"(?:[ \t|]{{0,8}}+(?P<unit>{_UNIT})(?![\w/+-])"
+    rf"|(?!{_A_DOSE_OR_TIME}|{_A_MULTIPLE}|-[a-z]))(?![\w%]|[.:]\d)"
     rf"(?:[ \t]{{0,8}}+[(\[](?:(?:ref|normal|nr|range)[a-z .:]{{0,14}})?"
     rf"(?P<low>{_NUMBER}) ?[-–] ?(?P<high>{_NUMBER})(?: ?(?P<its_unit>{_UNIT}))?[)\]])?"
 )
@@ -64,6 +76,11 @@ _NO_RESULT_AFTER = {
     *("no", "not", "without", "denies", "vitamin", "vit", "target", "goal", "aim", "keep"),
     *("maintain", "room", "oven", "water", "non", "anti", "mean"),
 }
+_AFTER_A_DENIAL = "had", "any", "a", "of", "documented", "recorded", "measured", "further"
+_DENIAL = re.compile(
+    rf"(?i)\b(?:no|not|never|without|denies)(?: (?:{'|'.join(_AFTER_A_DENIAL)}|episodes?))+ $"
+)
+_LONGEST_DENIAL = 50
 _NO_THRESHOLD_AFTER = {"if", "for", "when", "unless", "until", "or"}
 _OTHER_KINDS = {
     *("urine", "urinary", "csf", "fluid", "pleural", "ascitic", "synovial", "stool", "sweat"),
@@ -103,6 +120,7 @@ class _Lead(NamedTuple):
     said: Level | None
     is_joined: bool  # as in "K7.2" or "Na-121"
     has_bracket: bool
+    is_change: bool  # as in "Hb fell 3", where the number may be the fall
 
 
 def may_mention(text: str) -> bool:
@@ -170,7 +188,8 @@ def _lead(written: str) -> _Lead | None:
         return None
     said = next((_SAID[each] for each in link.lower().split() if each in _SAID), None)
     comparator = _COMPARATORS.get(comparator, comparator)
-    return _Lead(name, found.end(), comparator, said, link in ("", "-"), "(" in link)
+    kinds = link in ("", "-"), "(" in link, bool(_A_CHANGE.search(link))
+    return _Lead(name, found.end(), comparator, said, *kinds)
 
 
 def _mention(text: str, start: int, lead: _Lead, done: int) -> Mention | None:
@@ -184,6 +203,8 @@ def _mention(text: str, start: int, lead: _Lead, done: int) -> Mention | None:
         start -= len(word) + 1
         word = _word_before(text, start, done)
     if word in _NO_RESULT_AFTER or (lead.comparator and word in _NO_THRESHOLD_AFTER):
+        return None
+    if word in _AFTER_A_DENIAL and _DENIAL.search(text, max(done, start - _LONGEST_DENIAL), start):
         return None
     if word in _SAID or word in _OTHER_KINDS:
         start -= len(word) + 1
@@ -205,7 +226,7 @@ def _values(lead: _Lead, said: Level | None, result: tuple[str, ...]) -> tuple[V
     """None if it is no result after all. `result` has the groups of `_RESULT`."""
     number, lower, more, unit, low, high, its_unit = result
     value = Value(_NAMED[lead.name], _number(number), unit or "", lead.comparator)
-    if more or (lead.name in _PRESSURES) != bool(lower):
+    if more or lead.is_change or (lead.name in _PRESSURES) != bool(lower):
         values: tuple[Value, ...] = ()
     elif lower:
         values = value, value._replace(quantity=DIASTOLIC, number=float(lower))
@@ -223,4 +244,5 @@ def _values(lead: _Lead, said: Level | None, result: tuple[str, ...]) -> tuple[V
 
 def _number(written: str) -> float:
     """A comma before three digits parts thousands, and any other is a decimal one."""
+    written = written.replace("·", ".")
     return float(_THOUSANDS.sub("", written).replace(",", ".") if "," in written else written)
