@@ -58,8 +58,24 @@ def test_measurements_are_findings_with_values():
 
 
 @pytest.mark.parametrize(
+    ("result", "finding"),
+    [
+        ({"label": "Negative"}, Finding("HIV antibody", "absent")),
+        ({"label": "Not Detected"}, Finding("HIV antibody", "absent")),
+        ({"label": "Normal"}, Finding("abnormal HIV antibody", "absent")),
+        ({"label": "Pending"}, Finding("HIV antibody", "sought")),
+        ({"id": "NCIT:C38757"}, Finding("HIV antibody", "sought")),
+    ],
+)
+def test_a_test_that_found_nothing_is_not_present(result, finding):
+    test = {"assay": {"label": "HIV antibody"}, "value": {"ontologyClass": result}}
+    assert asked(packet(measurements=[test])) == (finding,)
+
+
+@pytest.mark.parametrize(
     ("body", "cause"),
     [
+        (packet(TALL, phenotypic_features=[TALL]), "camel case"),
         (packet(TALL | {"negated": True}), "version 1"),
         (packet(TALL | {"excluded": "true"}), "excluded"),
         (packet(), "no `phenotypicFeatures`"),

@@ -29,11 +29,11 @@ from concordance.cds.observations import (
     times_of,
 )
 from concordance.cds.personal import People, without_short_dates
-from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import marked
 from concordance.cds.standing import standing
 from concordance.reading.findings import as_question
 from concordance.reading.other_languages import foreign_negation_in
+from concordance.reading.worded_results import NEGATIVE, POSITIVE, Result
 from concordance.wire import api
 
 DAYS = 30  # an older finding is taken to belong to another illness

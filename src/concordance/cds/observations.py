@@ -9,9 +9,10 @@ from typing import NamedTuple
 
 from concordance.cds.codings import name_of, narrowed, with_real_codes
 from concordance.cds.fhir import Code, Resource, Span, codes_of, labels_of
-from concordance.cds.results import Result, is_assertion, result_of
+from concordance.cds.results import is_assertion, result_of
 from concordance.cds.sentences import is_not_had, is_of_another_state
 from concordance.reading.values.people import Person
+from concordance.reading.worded_results import Result
 
 CATEGORIES = ("exam", "vital-signs", "laboratory", "imaging")  # those that the service asks for
 

@@ -4,43 +4,12 @@ Only the forms that are listed here say anything, and all of an Observation's mu
 """
 
 import math
-from enum import Enum
 
 from concordance.cds.fhir import LOINC, SNOMED, Resource, codes_of, labels_of
 from concordance.reading.values.levels import BY_LOINC, Level, Value, level_within, verdict_on
 from concordance.reading.values.people import Person
+from concordance.reading.worded_results import WORDS, Result
 
-
-class Result(Enum):
-    """The value of each but the last two is its sentence, around the finding's name."""
-
-    PRESENT = "{}"
-    HIGH = "High {}"
-    LOW = "Low {}"
-    ABNORMAL = "Abnormal {}"
-    ABSENT = "No {}"
-    NORMAL = "No abnormal {}"
-    UNCLEAR = "unclear"  # it may say anything, so it puts an earlier result in doubt
-    NONE = "none"  # it is pending or was not done, so an earlier result stands
-
-
-POSITIVE = {Result.PRESENT, Result.HIGH, Result.LOW, Result.ABNORMAL}
-NEGATIVE = {Result.ABSENT, Result.NORMAL}
-
-WORDS = {
-    word: result
-    for result, words in {
-        Result.PRESENT: "present, positive, detected, reactive, yes, pos, mild, moderate, severe",
-        Result.ABSENT: "absent, negative, not detected, non-reactive, nonreactive, no, none, neg",
-        Result.HIGH: "high, critical high",
-        Result.LOW: "low, critical low",
-        Result.ABNORMAL: "abnormal, critical abnormal",
-        Result.NORMAL: "normal",
-        Result.NONE: "pending, not done, not performed, not examined, not tested, not assessed",
-        Result.UNCLEAR: "unknown, indeterminate, equivocal, inconclusive, invalid",
-    }.items()
-    for word in words.split(", ")
-}
 _FLAGS = {
     Result.PRESENT: "POS DET RR",
     Result.ABSENT: "NEG ND NR",

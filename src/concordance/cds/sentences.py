@@ -8,11 +8,11 @@ import re
 import unicodedata
 from functools import cache
 
-from concordance.cds.results import NEGATIVE, POSITIVE, WORDS, Result
 from concordance.files.giveaways import words_of
 from concordance.node.search.layout import term_of
 from concordance.reading.findings import Finding
 from concordance.reading.rules import Context, Reader, contexts
+from concordance.reading.worded_results import NEGATIVE, POSITIVE, WORDS, Result
 
 # Marks stay only inside a word, or as its sign: "O/E", "2.5", "HER2+".
 _WORD = re.compile(r"[^\W_](?:[^\W_]|['’/-](?=[^\W_])|(?<=\d)\.(?=\d))*(?:[+-](?!\w))?")

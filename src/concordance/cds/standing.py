@@ -10,8 +10,8 @@ from collections.abc import Hashable, Iterator
 
 from concordance.cds.fhir import Span
 from concordance.cds.observations import Finding, entered, is_in
-from concordance.cds.results import NEGATIVE, POSITIVE, Result
 from concordance.cds.sentences import in_plain_words
+from concordance.reading.worded_results import NEGATIVE, POSITIVE, Result
 
 _ANY = ("preliminary", "final", "amended", "corrected")
 _REVISES = {"cancelled": _ANY[:1], "final": _ANY[:1], "amended": _ANY, "corrected": _ANY}

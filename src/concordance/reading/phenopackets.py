@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from msgspec import Struct, field
 
 from concordance.reading.findings import Finding
+from concordance.reading.worded_results import WORDS, Result
 
 _OLDEST_YEARS = 90  # a greater age could identify the patient
 _DURATION = re.compile(r"P(?:(\d{1,3})Y)?(?:(\d{1,4})M)?(?:(\d{1,4})W)?(?:(\d{1,5})D)?(?:T.+)?")
@@ -120,9 +121,12 @@ class Phenopacket(_Message):
     measurements: list[Measurement] = []
     diseases: list[Disease] = []
     interpretations: list[Interpretation] = []
+    in_snake_case: list[_Message] = field(name="phenotypic_features", default=[])  # to be refused
 
     def findings(self) -> list[Finding]:
         """All but any that is the packet's own diagnosis. Raises `ValueError`."""
+        if self.in_snake_case:
+            raise ValueError("name the Phenopacket's fields in camel case, as `phenotypicFeatures`")
         named = [each.term for each in self.diseases if not each.excluded]
         named += _concluded(self.interpretations)
         hidden = {name.casefold() for each in named for name in (each.id, each.label)} - {""}
@@ -155,7 +159,7 @@ class Phenopacket(_Message):
             if value.quantity:
                 yield _measured(each.assay, value.quantity)
             if value.ontology_class and name:  # with its code, a vocabulary would drop the result
-                yield Finding(f"{name} {value.ontology_class.label}".strip())
+                yield _worded(name, value.ontology_class.label)
             for part in each.complex_value.typed_quantities if each.complex_value else ():
                 yield _measured(part.type, part.quantity)
 
@@ -178,6 +182,18 @@ def _feature(feature: PhenotypicFeature) -> Finding:
     if feature.excluded:
         return Finding(text, "absent", code)
     return Finding(text, "present", code, past=feature.resolution is not None)
+
+
+def _worded(test: str, said: str) -> Finding:
+    """A finding's mark outranks its words, so a result that denies it must give the mark."""
+    result = WORDS.get(" ".join(said.lower().split()) or "unknown")
+    if result is Result.ABSENT:
+        return Finding(test, "absent")
+    if result is Result.NORMAL:
+        return Finding(f"abnormal {test}", "absent")
+    if result in (Result.NONE, Result.UNCLEAR):
+        return Finding(test, "sought")
+    return Finding(f"{test} {said}")
 
 
 def _measured(test: OntologyClass, quantity: Quantity) -> Finding:
