@@ -150,3 +150,8 @@ def test_with_no_terms_nothing_changes():
 
 def test_another_process_gets_the_same_vocabulary():
     assert pickle.loads(pickle.dumps(VOCABULARY)).reworded("fits") == "Seizure"
+
+
+def test_a_minus_that_ends_the_text_joins_no_words():
+    vocabulary = Vocabulary(compiled([Term("Dyspnea", synonyms=["SOB"])]))
+    assert vocabulary.reworded("cough+, SOB-") == "cough+, Dyspnea-"

@@ -13,6 +13,7 @@ from concordance.files.style_sheets import Names, StyleSheets, names_of
 from concordance.reading.answer_columns import ANSWER
 from concordance.reading.conventions import UNSETTLED, Conventions
 from concordance.reading.forms import ESCAPED_NEWLINE, with_plain_answers
+from concordance.reading.terminal_codes import without_terminal_codes
 
 _HEADINGS = {"h1", "h2", "h3", "h4", "h5", "h6", "dt", "hr"}
 _LISTS = {"ul", "ol", "dl", "table"}
@@ -63,7 +64,7 @@ class NoText(Exception):
 
 def plain_text(note: str, conventions: Conventions = UNSETTLED) -> str:
     """For a note whose source doesn't say how it is written. Prose comes back as it is."""
-    return with_plain_answers(_without_markup(note), conventions)
+    return with_plain_answers(_without_markup(without_terminal_codes(note)), conventions)
 
 
 def _without_markup(note: str) -> str:

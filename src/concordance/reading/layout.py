@@ -12,6 +12,7 @@ from itertools import pairwise
 import re2
 
 from concordance.reading.tables import Tables, is_label
+from concordance.reading.terminal_codes import without_terminal_codes
 
 _PLAIN = str.maketrans(
     {
@@ -119,10 +120,11 @@ def without_html(text: str) -> str:
 
 def as_displayed(texts: Sequence[str]) -> list[str]:
     """Those that another program has escaped or marked up, as that program would show them."""
-    return [_displayed(each) for each in texts if "\\" in each or "_x" in each or "</" in each]
+    return [_displayed(e) for e in texts if "\\" in e or "_x" in e or "</" in e or "\x1b" in e]
 
 
 def _displayed(text: str) -> str:
+    text = without_terminal_codes(text)
     if "{\\rtf" in text:
         text = _RTF_COMMAND.sub(lambda found: _RTF_GAPS.get(found[1], ""), text)
     text = _ESCAPED_TAB.sub("\t", _ESCAPED_BREAK.sub("\n", text))

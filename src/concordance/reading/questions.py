@@ -30,6 +30,7 @@ from concordance.reading.other_languages import split_foreign_denials
 from concordance.reading.rules import BREAK, Context, Reader
 from concordance.reading.rules.cues import EDITION, QUESTIONS_EDITION
 from concordance.reading.rules.marks import SPENT
+from concordance.reading.terminal_codes import without_terminal_codes
 from concordance.reading.terms.stems import term_of
 from concordance.reading.terms.words import NEWLINE, chunks
 from concordance.reading.trailing_signs import with_plain_minuses
@@ -113,7 +114,7 @@ def unreadable_in(question: str) -> tuple[str, ...]:
 
 
 def _split_foreign(question: str) -> tuple[str, list[str]]:
-    text = without_html(question)
+    text = without_html(without_terminal_codes(question))
     if "\\" in text or "_x" in text:
         text = _LINE_BREAK.sub("\n", text)
     return split_foreign_denials(text, shortened=3)  # "sin rash." ends there

@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from concordance.reading.findings import Finding, as_question, findings_given, text_beside
 from concordance.reading.questions import read_question
+from concordance.reading.terminal_codes import without_terminal_codes
 from concordance.reading.terms.letters import UNSPACED, decomposed, unaccented
 from concordance.reading.vocabulary_terms import LONGEST_WORDING, Term
 
@@ -114,7 +115,7 @@ class Vocabulary:
             return question
         room = LONGEST_QUESTION - len(question)
         if not (given := findings_given(question)):
-            return self._in_names(question, room, is_typed=True)
+            return self._in_names(without_terminal_codes(question), room, is_typed=True)
         findings = []
         for each in given:
             new = self._as_named(each)
@@ -277,7 +278,7 @@ def _may_end(wording: str, name: str, next_word: str) -> bool:
 
 def _is_hyphenated(text: str, at: int) -> bool:
     """Whether a hyphen here joins two words, as in "non-epileptic"."""
-    return at > 0 and text[at : at + 1] == "-" and text[at - 1 : at + 2 : 2].isalpha()
+    return 0 < at < len(text) - 1 and text[at] == "-" and text[at - 1 : at + 2 : 2].isalpha()
 
 
 @lru_cache(_CACHED)
