@@ -76,6 +76,8 @@ def test_a_test_that_found_nothing_is_not_present(result, finding):
     ("body", "cause"),
     [
         (packet(TALL, phenotypic_features=[TALL]), "camel case"),
+        (packet(TALL, subject={"sex": "female"}), "subject.sex"),
+        (packet(TALL, interpretations=[{"progressStatus": "in progress"}]), "progressStatus"),
         (packet(TALL | {"negated": True}), "version 1"),
         (packet(TALL | {"excluded": "true"}), "excluded"),
         (packet(), "no `phenotypicFeatures`"),

@@ -108,3 +108,7 @@ def test_fhir_gives_designations_and_each_spelling_of_a_code(read, resource):
 def test_a_file_that_is_no_vocabulary_says_why(read, name, text, cause):
     with pytest.raises(UnreadableFile, match=cause):
         read(**{name: text})
+
+
+def test_an_ontologys_last_line_needs_no_end(read):
+    assert read(a_obo=OBO.rstrip()).digest == read(a_obo=OBO).digest

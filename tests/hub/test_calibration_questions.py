@@ -5,7 +5,7 @@ from concordance.epoch.record import Calibration, CalibrationQuestion, ScoredQue
 from concordance.hub.cases.choices import all_as_asked
 from concordance.hub.cases.plan import questions_for
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import CalibrationRequest, LabelledQuestion
+from concordance.wire.api import CalibrationRequest, LabelledQuestion, Term
 
 
 def test_the_answers_position_in_the_file_does_not_reach_the_nodes():
@@ -38,6 +38,17 @@ def test_every_patient_counts_and_no_file_counts_twice():
         assert plan.are_those_of(stored) == bool(repeats)
         stored = as_stored(plan)
     assert questions_for(CalibrationRequest(), stored, 0.05).cutoff == plan.cutoff
+
+
+def test_patients_who_come_again_in_a_vocabularys_codes_add_no_rank():
+    terms, named = [Term("cough", ["XO:0000001"])], patients("man")[:100]
+    coded = [replace(e, question=e.question.replace("cough", "XO:0000001")) for e in named]
+    first = questions_for(CalibrationRequest(named, vocabulary=terms), None, 0.05)
+    added = questions_for(CalibrationRequest(coded, add=True), as_stored(first), 0.05)
+    both = questions_for(CalibrationRequest(named + coded, vocabulary=terms), None, 0.05)
+    assert [each.terms.copies for each in (first, added, both)] == [0, 100, 100]
+    for stored in map(as_stored, (added, both)):
+        assert questions_for(CalibrationRequest(), stored, 0.05).are_those_of(stored)
 
 
 def test_a_file_replaces_what_was_stored_when_it_came_and_not_what_was_added_since():

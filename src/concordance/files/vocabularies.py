@@ -66,11 +66,11 @@ def _checked(path: Path, term: Term) -> Term:
 def _from_obo(path: Path, text: str) -> Iterator[Term]:
     """An obsolete term's code leads to the term that replaces it, if there is just one."""
     try:
-        frames = [e for e in fastobo.loads(text, threads=1) if isinstance(e, obo.TermFrame)]
+        frames = fastobo.loads(f"{text}\n", threads=1)  # its last line must end too
     except SyntaxError as error:
         raise error_at(path, error.lineno or 1, f"this is not OBO: {error.msg}") from None
     terms, former = [], defaultdict[str, list[str]](list)
-    for frame in frames:
+    for frame in (each for each in frames if isinstance(each, obo.TermFrame)):
         term, successors, is_obsolete = Term("", [str(frame.id)]), [], False
         for clause in frame:
             match clause:

@@ -6,6 +6,7 @@ relatives go no further, and its diagnosis is only ever a case's answer.
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Literal
 
 from msgspec import Struct, field
 
@@ -17,6 +18,8 @@ _DURATION = re.compile(r"P(?:(\d{1,3})Y)?(?:(\d{1,4})M)?(?:(\d{1,4})W)?(?:(\d{1,
 _DAYS_IN_A_MONTH = 30.4375
 _SEXES: dict[object, str] = {"FEMALE": "female", 1: "female", "MALE": "male", 2: "male"}
 _UNSETTLED = "IN_PROGRESS", 1, "UNSOLVED", 4  # protocol buffers may give a number for a name
+
+_Progress = Literal["UNKNOWN_PROGRESS", "IN_PROGRESS", "COMPLETED", "SOLVED", "UNSOLVED"]
 
 
 class _Message(Struct, rename="camel", omit_defaults=True):
@@ -45,7 +48,7 @@ class TimeElement(_Message):
 class Individual(_Message):
     """The patient."""
 
-    sex: str | int | None = None
+    sex: Literal["UNKNOWN_SEX", "FEMALE", "MALE", "OTHER_SEX"] | int | None = None
     time_at_last_encounter: TimeElement | None = None
 
 
@@ -109,7 +112,7 @@ class Diagnosis(_Message):
 class Interpretation(_Message):
     """An attempt to diagnose the patient."""
 
-    progress_status: str | int | None = None
+    progress_status: _Progress | int | None = None
     diagnosis: Diagnosis | None = None
 
 

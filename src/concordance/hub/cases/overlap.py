@@ -67,6 +67,21 @@ def doubting_alike(added: Sequence[Case], staying: Sequence[Case]) -> list[Case]
     ]
 
 
+def doubting_reworded(cases: Sequence[Case]) -> list[Case]:
+    """Those that only a vocabulary makes alike may be one patient, in codes and in names."""
+    if not any(each.asked.reworded for each in cases):
+        return [*cases]
+    firsts = dict[tuple[str, int | str], str]()
+
+    def is_respelt(case: Case) -> bool:
+        if case.fate != "scored" or case.may_be_copy:
+            return False
+        wording, answer = _kind(case)
+        return firsts.setdefault((fold(case.asked.as_read), answer), wording) != wording
+
+    return [each._replace(may_be_copy=True) if is_respelt(each) else each for each in cases]
+
+
 def require_own_pool(given: Sequence[Case], stored: Sequence[Case]) -> None:
     """Refuses stored extra cases as ordinary ones, since they were picked for their answers."""
     extra = [each for each in stored if each.pool == "extra" and each.is_held]

@@ -30,7 +30,12 @@ from concordance.hub.cases.case_list import (
 from concordance.hub.cases.choices import Choices, cases_of, checked_list
 from concordance.hub.cases.identity import every_case, require_distinct, with_ids
 from concordance.hub.cases.indexed import silenced
-from concordance.hub.cases.overlap import apart_from, doubting_alike, require_own_pool
+from concordance.hub.cases.overlap import (
+    apart_from,
+    doubting_alike,
+    doubting_reworded,
+    require_own_pool,
+)
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.hub.nodes.exclusion_marks import with_draws
 from concordance.hub.refusal import HubRefusal, refuse_identifiers
@@ -79,8 +84,8 @@ class CalibrationPlan(NamedTuple):
 
     def with_cases(self, cases: Sequence[Case]) -> "CalibrationPlan":
         """The only way to give a plan its cases, so that the terms always follow from them."""
-        terms, cases = terms_of(cases, self.alpha), _reworded(cases, self.vocabulary)
-        history = noted_in(self.history, cases)
+        cases = doubting_reworded(_reworded(cases, self.vocabulary))
+        terms, history = terms_of(cases, self.alpha), noted_in(self.history, cases)
         if asked_in(cases, "extra", "scored"):
             history = replace(history, beside_extra=self.beside_extra or extras.intakes_of(cases))
         return self._replace(
