@@ -96,6 +96,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Reading a question once, into findings](findings.md)
 - [Reading values as high, low or normal](values.md)
 - [A vocabulary that rewords the question](vocabulary.md)
+- [Trying vocabularies, Phenopackets and values as a user](trying-codes-and-values.md)
 - [Layouts that can mean two things](settled-layouts.md)
 - [Reading hospitals' own exports](exports.md)
 - [Who a note is about, and which copy stands](export-identity.md)

@@ -8,6 +8,8 @@ from concordance.node.plugins import split_denied
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.reading.identifiers import identifiers_in
 from concordance.reading.questions import read_question
+from concordance.reading.vocabulary import Vocabulary, compiled
+from concordance.reading.vocabulary_terms import Term
 from tests.known_issues.showing import known, the_fault
 from tests.reading.notes import marks_in, weights
 from tests.search.corpora import scorer_of
@@ -28,6 +30,15 @@ def test_a_value_of_an_unnamed_sample_or_in_a_rare_unit_is_not_called_low(questi
     last = read_question(question).findings[-1]
     with the_fault():
         assert "low" not in last.text
+
+
+@known("the rules can't tell where the name before a bare `negative` begins")
+def test_a_short_form_that_is_denied_stays_wholly_denied_in_its_long_form():
+    vocabulary = Vocabulary(compiled([Term("Myocardial infarction", synonyms=["MI"])]))
+    assert {each.mark for each in read_question("MI negative").findings} == {"absent"}
+    findings = read_question(vocabulary.reworded("MI negative")).findings
+    with the_fault():
+        assert {each.mark for each in findings} == {"absent"}
 
 
 @known("a colon may open the denied list, or the complaint")

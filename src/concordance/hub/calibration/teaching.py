@@ -134,9 +134,8 @@ class Teaching:
         shown_ms = {each.id: ms for each, ms in zip(every, times_ms, strict=True) if ms != NEVER}
         if self._is_vouched_for and not self._frozen_ms:
             new = [each for each in every if each.id not in shown_ms]
-            shown_ms |= dict.fromkeys(
-                await self._tables.compute(retold, new, [*earlier.values()]), 0
-            )
+            told = [*earlier.values(), *(each.reworded for each in held if each.reworded)]
+            shown_ms |= dict.fromkeys(await self._tables.compute(retold, new, told), 0)
         unscored = plan.with_replies([ScoredQuestion(each, ()) for each in every])
         stored_ms = [each.frozen_ms for each in (stored.guide, stored.successor) if each]
         return Cases(

@@ -17,7 +17,10 @@ _WORD = re.compile(r"[^\W_]+")
 
 
 def retold(new: Sequence[CalibrationQuestion], stored: Sequence[str]) -> set[str]:
-    """The ids of those that have most of their words in common with a stored question."""
+    """The ids of those that have most of their words in common with a stored question.
+
+    Give those both as they were written, and as a vocabulary reworded them for the nodes.
+    """
     users, lengths = defaultdict[str, list[int]](list), np.zeros(len(stored), np.intp)
     for at, words in enumerate(map(_words_of, stored)):
         lengths[at] = len(words)
@@ -31,7 +34,7 @@ def retold(new: Sequence[CalibrationQuestion], stored: Sequence[str]) -> set[str
             shared[rows[word]] += 1
         return bool((shared >= _SHARED * (len(words) + lengths - shared)).any())
 
-    return {each.id for each in new if is_retold(_words_of(each.question))}
+    return {e.id for e in new if any(map(is_retold, map(_words_of, {e.question, e.as_read})))}
 
 
 def _words_of(text: str) -> set[str]:
