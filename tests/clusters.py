@@ -11,6 +11,9 @@ from concordance.wire.api import CalibrationRequest
 
 # Long enough that a busy machine makes no honest node late. A paused node costs this much.
 PATIENT_DEADLINE_MS = 2000
+# A hub may pass over a node that is a fortieth of the deadline late. This is for tests that compare
+# answers, and so need the same replies each time.
+LONGEST_DEADLINE_MS = 60_000
 
 
 def labelled(cluster, part="heldout"):

@@ -26,7 +26,7 @@ from tests.clusters import at_length, eventually
 MANUAL = Path(__file__).parents[2] / "docs" / "operator.md"
 HUBS = ["hub0", "hub1", "hub2"]
 HOSPITALS = ["mercy", *(f"county-{number}" for number in range(6))]
-SETTLING_S = 600  # every hospital indexes its notes meanwhile
+INDEXING_S = 600  # `node join` indexes a hospital's notes before its node links
 PRELUDE = f"""set -e
 concordance() {{ "{sys.executable}" -P -m concordance "$@"; }}
 scp() {{ target="${{!#}}"; cp "${{@:1:$#-1}}" "../${{target/.example.org://}}"; }}
@@ -107,7 +107,7 @@ def test_the_manual_leads_from_nothing_to_a_calibrated_consortium(tmp_path):
         hand_out_data(tmp_path)
         for block in set_up:
             hosts.follow(block)
-            eventually(hosts.settled, SETTLING_S)
+            eventually(hosts.settled, INDEXING_S if "node join" in block else 30)
         assert [len(status.epoch.members) for status in hosts.statuses()] == [7] * 3
         assert (tmp_path / "operator" / "report.html").exists()
         assert "heart block" in hosts.output  # the manual's first question gets a set

@@ -18,7 +18,7 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.cluster.ports import claim_port
 from tests.charts import bundle_of, concept
-from tests.clusters import calibrate, concordance, eventually, labelled
+from tests.clusters import LONGEST_DEADLINE_MS, calibrate, concordance, eventually, labelled
 from tests.conftest import SMALL
 from tests.end_to_end.test_agent_tools import as_an_agent, fields_of
 
@@ -108,7 +108,7 @@ def collector():
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, small_workload, collector):
-    recipe = Recipe(small_workload, **SMALL, hubs=1)
+    recipe = Recipe(small_workload, **SMALL | {"deadline_ms": LONGEST_DEADLINE_MS}, hubs=1)
     with Cluster.create(tmp_path_factory.mktemp("traced"), recipe) as cluster:
         cluster.configure("hub-0", spans_to=collector.url)
         cluster.up()

@@ -25,7 +25,7 @@ from concordance.wire.api import (
     KeptCandidate,
     Term,
 )
-from tests.clusters import calibrate, concordance, labelled
+from tests.clusters import LONGEST_DEADLINE_MS, calibrate, concordance, labelled
 
 CONDITIONS = ("flu", "gout", "measles", "mumps")
 
@@ -203,7 +203,7 @@ def test_a_request_past_its_limits_is_refused(fields):
 
 
 def test_a_follow_up_needs_no_node_and_is_no_new_answer(make_cluster, tmp_path):
-    calibrate(cluster := make_cluster(hubs=1))
+    calibrate(cluster := make_cluster(hubs=1, deadline_ms=LONGEST_DEADLINE_MS))
     with Client.from_profile(cluster.profile) as client:
         for case in labelled(cluster):
             answer = client.ask(case.question, case.candidates)

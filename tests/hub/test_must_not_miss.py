@@ -10,7 +10,7 @@ from concordance.hub.answering.brief import Listing
 from concordance.merge.rule import Decision
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.catalogue import Catalogue, Condition
-from tests.clusters import calibrate, concordance, labelled
+from tests.clusters import LONGEST_DEADLINE_MS, calibrate, concordance, labelled
 
 
 @pytest.mark.parametrize(
@@ -46,7 +46,7 @@ def test_a_brief_answer_still_lists_a_marked_condition_that_has_no_support():
 
 
 def test_marks_come_first_outlast_a_calibration_and_change_no_set(make_cluster):
-    cluster = make_cluster(hubs=1)
+    cluster = make_cluster(hubs=1, deadline_ms=LONGEST_DEADLINE_MS)
     plain = read_catalogue(cluster.workload / "catalogue.jsonl")
     calibrate(cluster, catalogue=plain)
     with Client.from_profile(cluster.profile) as client:

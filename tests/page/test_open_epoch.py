@@ -138,6 +138,7 @@ def test_what_is_learnt_reorders_the_same_set_and_asks_no_new_question(page, cli
         checks, after = followed(answer := client.ask(question, details=True))
         if (expected := texts(in_groups(after))) != texts(in_groups(answer.answers)):
             break
+    reply_with(page, msgspec.to_builtins(answer))  # a late node could give another
     ask(page, question)
     expect(names(page, "supported")).to_have_count(len(after))
     before, sent = names(page, "supported").all_text_contents(), []

@@ -11,7 +11,14 @@ from concordance.client.errors import TooManyMissing
 from concordance.errors import ConcordanceError
 from concordance.measure.load.recheck import recheck
 from concordance.wire.api import CalibrationRequest
-from tests.clusters import calibrate, concordance, eventually, labelled, node_status
+from tests.clusters import (
+    LONGEST_DEADLINE_MS,
+    calibrate,
+    concordance,
+    eventually,
+    labelled,
+    node_status,
+)
 
 LIARS = ["hospital-01", "hospital-04"]
 
@@ -51,6 +58,24 @@ def flood_with_no_cap(cluster):
     first = calibrate(cluster, 2000, cap=1).epoch
     cluster.restart(*LIARS, lie="flood")
     return first
+
+
+@pytest.mark.long
+def test_an_operators_muting_shrinks_flooded_sets_which_still_cover(make_cluster):
+    flood_with_no_cap(cluster := make_cluster(hubs=1, deadline_ms=LONGEST_DEADLINE_MS))
+    concordance("automatic-muting", "off", "--profile", cluster.profile)
+    cases = [each for each in labelled(cluster) if each.group != "rare"][:300]
+    with Client.from_profile(cluster.profile) as client:
+
+        def sets():
+            return [{e.text for e in client.ask(c.question, c.candidates).answers} for c in cases]
+
+        flooded = sets()
+        for name in LIARS:
+            concordance("mute", name, "--profile", cluster.profile)
+        muted = sets()
+    assert sum(map(len, muted)) < sum(map(len, flooded))
+    assert sum(case.answer in own for case, own in zip(cases, muted, strict=True)) >= 0.95 * 300
 
 
 def flood_under_the_hubs_ramp(cluster):
