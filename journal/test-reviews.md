@@ -243,3 +243,26 @@ A model that wrote none of them read each change to an existing test. It ran onl
 | `search/test_fitting.py`, `test_lists.py` | Outdated | The unreleased recipe and its fingerprint changed. The earlier editions' digests did not. |
 | `node/test_costly_jobs.py`, the turnstile's stand-in | As strict | It gives 1 ms where it gave true, which is too little to trigger the new rule. So the old cases still test the old one. |
 | `end_to_end/scenarios.py`, hubs that die | As strict, of P5; the old test was wrong | It compared sets that came from different replies. It still fails if a hub's status lacks a node, if a whole set differs, or if a table's checksum does, and a set with a node missing must now hold the whole one. A node that is late in up to four tries of five now passes. |
+
+## Values, vocabularies, checks and the shorter manual
+
+A model that wrote none of them read each change to an existing test from `fa3b6683` to `54aca2ed`, outside `tests/outside`, that has no verdict above.
+It ran the tests that it changed. Nobody else has read those changes.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `end_to_end/test_manual.py`, a wait of 600 s | **Looser; mended** | Only `node join` has to index before it links. Every other block has its 30 s again. |
+| `end_to_end/test_tutorial.py`, with no muting | **Dropped; restored** | Only hubs' own muting was still shown to shrink sets. `hub/muting/test_live_muting.py` now requires that of an operator's, with coverage. The guide's check moved with its example. |
+| `end_to_end/test_tutorial.py`, the wait for nodes | Stricter | It used to go on after 20 s whether they had linked or not. It now fails if one ends. |
+| `end_to_end/scenarios.py`, earlier failures in status | As strict | Status gives that cause only if there is no other. Each set that is compared must still lack no node. |
+| `cds/test_cards.py`, `end_to_end/test_agent_tools.py` | Outdated | Cards have groups and titles, and agents a third tool. The conditions and the tools are still compared exactly. |
+| `reading/test_findings.py`, findings read as given | Narrower, of a rule that changed | A value now gets its level, so only findings with no number must be unchanged. The string still gives all back, and `test_values.py` has the others. |
+| `reading/test_everyday_wording.py`, `search/test_synonyms.py`, `search/test_tables.py` | As strict, with other inputs | The old ones are now read as levels. The new ones have no range, and so take the old path. |
+| `reading/test_questions.py`, `shared_model/test_features.py` | Outdated | The unreleased reader changed, and its digest covers more. Notes are read as a node now reads them. |
+| `hub/test_door.py`, `simulation/test_outage_meetings.py`, `test_seeds.py`, `page/test_open_epoch.py` | Stricter | One more message, the sets after a restore, a seed and three paths are checked. |
+| `epoch/test_remembering_nodes.py` | As strict, with one more case | Only the new case sets the earlier orders aside, for one order by hubs that can't know of them. |
+| `hub/test_answering.py`, `test_helpers.py`, `test_rehearsal.py`, `test_familiar_words.py` | As strict | Only names and stand-ins changed. |
+
+**Four new tests needed the same replies twice**, though a hub passes over a node that is 50 ms late at the tests' usual deadline. None was seen to fail.
+Those of marks, of a follow-up and of a program's trace now have the longest deadline, which allows 1.5 s. The page's test of checks is given the client's answer.
+No assertion changed. `known_issues/test_wrong_secret.py` may skip itself and need not fail, so it shows its fault and guards nothing.
