@@ -14,7 +14,7 @@ mechanisms tried to keep declining innocent. One replayed old questions to tell 
 The other looked for the very text that the scorer was stuck on. A full stop defeated the second, and neither
 asked *why* a service had gone down.
 
-    python ../shared/make_workload.py phenopackets WORKLOAD
+    python3 examples/public_workload.py phenopackets phenopacket-store WORKLOAD
     PYTHONPATH=. python journal/experiments/silence/follow_ups.py WORKLOAD SCRATCH 200 none hangs down busy blocks
 
 A question puts the 8 nodes that know it best out of action. It is then asked again with a full stop, beside

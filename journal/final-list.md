@@ -171,7 +171,7 @@ and p99 from 31–36 ms to 165–181 ms. Every question was answered, coverage w
 | 36 C1 | [The client took the first of two replies](bugs/two-replies-to-one-request.md) | Fixed | `client/test_connection.py::test_a_broken_reply_is_a_failure_and_the_question_is_not_sent_again` | Not measured |
 | 36 C1 | [A test allowed three whole deadlines](test-reviews.md#four-tests-that-were-strengthened) | Fixed | `hub/test_answering.py::test_p6_a_node_that_a_question_has_blocked_is_unfinished_until_it_scores_again` |  |
 | 36 C2 | [The stalling hub's test failed now and then](bugs/a-hubs-backlog-cost-nodes-their-votes.md) | Partly fixed: a cause was removed, but the cure is not shown | `hub/test_standstills.py`, `faults/test_stalling_hub.py` | A node that stalls just then holds answers until the deadline. Not measured |
-| 36 C2 | [The overrun test fails on busy cores](bugs/flaky-overrun-test.md#ci-refused-the-third-session-for-it) | Partly fixed: it needs about 7.5 cores, so CI runs it alone | `faults/test_slow_nodes.py::test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused` |  |
+| 36 C2 | [The overrun test fails on busy cores](bugs/flaky-overrun-test.md#it-failed-in-ci) | Partly fixed: it needs about 7.5 cores, so CI runs it alone | `faults/test_slow_nodes.py::test_p1_p2_questions_that_half_the_scorers_overrun_on_are_refused` |  |
 | 36 C2 | [So did the test of a hidden change](bugs/flaky-overrun-test.md) | Partly fixed: this test was wrong. Others that allow no missing node may still fail on busy cores | `faults/test_changed_nodes.py::test_p1_a_node_whose_fingerprint_hides_a_change_never_counts_after_a_restart` |  |
 | 36 C2 | [A test read running hubs' files](bugs/restart-returns-too-soon.md) | Fixed | `end_to_end/test_confirming.py` |  |
 | 36 C3 | [`cluster restart` returned too soon](bugs/restart-returns-too-soon.md) | Fixed | `lab/test_readiness.py::test_a_restart_waits_for_a_node_that_is_preparing_the_catalogue` | Not measured |
@@ -325,7 +325,7 @@ and p99 from 31–36 ms to 165–181 ms. Every question was answered, coverage w
 | Outside check † | [An ordinary token got `rate_limited`](bugs/ordinary-questions-rate-limited.md) | Fixed | `hub/test_turns.py::test_only_an_ordinary_question_that_gets_no_turn_is_put_down_to_load` | Not measured |
 | Tester † | [Relief spent the whole budget](bugs/slower-nodes-fall-behind.md) | Fixed | `hub/test_shedding.py::test_relief_leaves_room_for_nodes_that_stall` | Not measured |
 | Tester † | [Relief filled sets, and got a half-idle plug-in muted](bugs/relief-filled-sets.md) | Fixed | `hub/muting/test_slower_plug_in.py::test_a_short_queue_is_skipped_only_if_that_cannot_fill_the_set` | With no useful bound, a flood can make that node a staller again |
-| CI † | [Waiting calls made a plug-in's next call dearer](bugs/flaky-overrun-test.md#ci-refused-the-third-session-for-it) | Partly fixed: 1.2 ms a call, from 1.5, and 0.9 in `932df4e` | `node/test_computing_scorers.py::test_a_call_is_not_made_dearer_by_many_that_wait` | A call that waits and then computes is noticed later |
+| CI † | [Waiting calls made a plug-in's next call dearer](bugs/flaky-overrun-test.md#it-failed-in-ci) | Partly fixed: 1.2 ms a call, from 1.5, and 0.9 in `932df4e` | `node/test_computing_scorers.py::test_a_call_is_not_made_dearer_by_many_that_wait` | A call that waits and then computes is noticed later |
 | CI | [A starved hub kept the connections that it had let in](bugs/starved-hub-kept-its-connections.md) | Partly fixed: not under a thirtieth of a core, nor after a burst | `hub/test_door.py::test_the_connections_of_an_address_that_swamps_the_hub_end_with_their_replies`, `faults/test_starved_hub.py` | Callers at the flood's address lose their connections. At a fortieth of a core, more replies are late |
 | Tester † | [A short hold looked like a queue](bugs/plug-in-threads-collapse.md) | Fixed | `node/test_computing_scorers.py::test_a_short_hold_after_quick_calls_is_not_taken_for_a_queue` | Not measured |
 | Fixer | [A call that got no thread was dropped](bugs/plug-in-threads-collapse.md) | Fixed | `node/test_computing_scorers.py::test_no_question_is_lost_when_the_system_has_no_more_threads` | Not measured |

@@ -491,7 +491,7 @@ With seed 5201 it took 21 minutes on 12 busy cores. To fit, each cluster got **6
 The records hold about 170,000 questions. Under that load, the two last `chaos` runs played only one seeded episode each, so
 they now use 20 hospitals. 37 of the scripts behind the known bugs ran too, through `CASES`, of which one crashed for want of a port. A name in italics below is one of those.
 
-64 promises held, 30 were broken and 6 were not checked. *Held* means that nothing in these runs broke the promise. "Another tester" marks a find of the same session that this check did not repeat.
+64 promises held, 30 were broken and 6 were not checked. *Held* means that nothing in these runs broke the promise. "Another tester" marks a find of the same days that this check did not repeat.
 
 | Verdict | Promises | Evidence |
 |---|---|---|
@@ -543,7 +543,7 @@ That commit has some of the fixes. The seed was 6301, and the machine's load rea
 
 ### A third run, on `cb83d55`
 
-That commit has all but a few small fixes of its session. The seed was 7301. Four clusters shared 16 cores, at **80 questions a second each, and not 300**,
+That commit has all but a few small later fixes. The seed was 7301. Four clusters shared 16 cores, at **80 questions a second each, and not 300**,
 while tests ran on the other 16. The fixers' lead ran it, with the checkers unchanged. It gives no new verdict for each promise.
 
 - `keeping.py` on 40 hospitals, `edges.py`, the refused lift, `sharing.py`, the three `chaos` runs and the upgrade from `932df4e` passed.

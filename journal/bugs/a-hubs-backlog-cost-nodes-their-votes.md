@@ -1,6 +1,6 @@
 # After a hub stood still, its backlog made honest nodes unfinished
 
-**Found by** the third session's last CI run, on a quiet machine: `test_stalling_hub.py` with one spare place. It had passed an hour before, and passed
+**Found by** a CI run, on a quiet machine: `test_stalling_hub.py` with one spare place. It had passed an hour before, and passed
 five runs side by side afterwards.
 
 **How it showed.** The audit file had 31 of 51,922 answers with an unfinished node. The first came 46 ms after the hub resumed from a pause, and lacked one

@@ -90,7 +90,7 @@ the longer waits, but it was not timed alone.
 
 ## The cost with the sync
 
-`932df4e` and `efdcf43` ran in turn, three times each, in a sandbox of 32 cores that ran nothing else. The job was
+`932df4e` and `efdcf43` ran in turn, three times each, on a machine of 32 cores that ran nothing else. The job was
 `benchmarks/cluster.py WORKLOAD open honest --seconds 20 --seed 1 --slow`, on 40 hospitals of 50,000 notes at 300 questions a second.
 The difference is that of all the round's fixes, and the sync's own share was not measured.
 

@@ -44,4 +44,4 @@ one second. The loser's next try would then take the winner's statement for its 
 **Cost.** `PUT /v1/addresses` takes an optional `replaces`, which is neither signed nor stored. A hub of an earlier release ignores it.
 
 **Still open** if each of two replicas writes its change before it hears of the other's, in `tests/known_issues/test_orders_at_once.py`. Orders have no
-compare-and-set: a replica takes a write even after it has seen a higher ballot reserved. Changing that was too risky for the last session.
+compare-and-set: a replica takes a write even after it has seen a higher ballot reserved. Changing that was too risky so close to a release.

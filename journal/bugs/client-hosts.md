@@ -1,6 +1,6 @@
 # The client broke in programs that fork, change loops or sit behind a proxy
 
-**Found by** the review that opened the round. The last row came from the lead's brief.
+**Found by** the review that opened the round. The last row was added later.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -10,7 +10,7 @@
 | Nested JSON raised `RecursionError` | It was not caught | It is no hub's reply |
 | `Client.close()` gave calls a bare `CancelledError` | It was not caught | They raise `Unreachable` |
 
-Later the lead asked about one `AsyncClient` in several threads' loops at once. Each loop dropped the other's session, and 6 of 200 calls failed: with
+A later check tried one `AsyncClient` in several threads' loops at once. Each loop dropped the other's session, and 6 of 200 calls failed: with
 `ConnectionBroke`, a bare `RuntimeError` or a hang. Each running loop now has its own connections, in `client/lanes.py`, and all share the highest epoch.
 
 **Cost.** A reply is decoded twice, not measured. A loop that is closed with its tasks pending still logs that.

@@ -1,6 +1,6 @@
 # A range, or an "unspecified" code, hid a split
 
-**Found by** the fourth session's tester of clients and connectors. With ids such as `ICD10|A00-A01`, an edition that added `A00.1` was saved on the
+**Found by** a tester of clients and connectors. With ids such as `ICD10|A00-A01`, an edition that added `A00.1` was saved on the
 stored cases, and covered 92.5%. With I50.9 for "Heart failure" and a new I50.1, it covered 91.3% and 93.9%. Relabelled files gave 97.7%.
 
 **Cause.** Any code in a nesting system was taken for proof that a split would show. But nothing is filed under a range, and the parts of an
@@ -21,4 +21,4 @@ since hubs must take a code to mean what it says.
 **Cost.** Most editions that add conditions to a real ICD catalogue now need `--no-splits` or a file.
 
 **Left.** A part in another chapter, and the narrow code above: `tests/known_issues/test_hidden_splits.py`. Asking at every edition that adds a condition would close both. It was not tried,
-since it would end the documented way to add a coded condition with no more words, in the last session.
+since it would end the documented way to add a coded condition with no more words, just before a release.

@@ -1,6 +1,6 @@
 # After an edition with a map, confirming took hits for misses, or took only hits
 
-**Found by** the third session's tester of the operator's tools.
+**Found by** a tester of the operator's tools.
 
 **How it showed.** Answers waited for their diagnoses while an edition gave every condition a new code and wording. Confirmed by the new code, 680 of 680
 hits were saved as misses, and `coverage_low` rose. By the old code, all hits were taken and all 9 misses refused, so the hub itself chose the easy cases.

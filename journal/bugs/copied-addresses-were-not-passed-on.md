@@ -1,6 +1,6 @@
 # After a restore, an empty disk readmitted a removed hub
 
-**Found by** the fourth session's tester of the operator's tools. Hubs were added and removed after a backup, and the restore followed recovery.md. All looked well.
+**Found by** a tester of the operator's tools. Hubs were added and removed after a backup, and the restore followed recovery.md. All looked well.
 Later, nodes that lost their disks never dialled the new hub, and a replica on an empty disk linked to the removed one.
 
 **Cause.** The operator's copy of `addresses.json` mended each replica's own book. But only the standing order is passed on, and that was still the backup's.

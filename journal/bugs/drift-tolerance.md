@@ -25,7 +25,7 @@ A replay is still a sample: a change to few questions is found only after severa
 
 ## Noise at ties
 
-The lead suspected that noise at ties could trip the test for a lean, and it could. Sixteen equal weights get exactly 64 each, and noise
+The suspicion was that noise at ties could trip the test for a lean, and it could. Sixteen equal weights get exactly 64 each, and noise
 can only lower that. So a scorer whose ties were broken at calibration, and exact when asked alone, shifted only upwards, and counted as down.
 A rise within rounding can't cost coverage, so only a fall is now a lean. That also halves the test's false alarms. The reverse case is
 still caught, and should be, since a cutoff can lie on the tie. `test_ties_that_noise_broke_at_calibration_are_no_lean_and_the_reverse_is_one`.

@@ -1,6 +1,6 @@
 # A node that died early in a calibration was missing, for a false reason
 
-**Found by** the second session's outside check. It came with [the fix to the identifier check](identifiers-in-pasted-headers.md).
+**Found by** the outside check. It came with [the fix to the identifier check](identifiers-in-pasted-headers.md).
 
 **How it showed.** After its restart the node was missing for up to 11 s or more, since "the stored cases hold identifiers". None did.
 

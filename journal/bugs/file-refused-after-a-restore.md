@@ -1,6 +1,6 @@
 # After a restore, a file of cases was refused for a false reason
 
-**Found by** the third session's tester of the operator's tools.
+**Found by** a tester of the operator's tools.
 
 **How it showed.** `calibrate --add FILE`, to do again a step that the backup lacked, said that the question had no candidates and there was no default list.
 

@@ -1,6 +1,6 @@
 # The fixed blend tripled the sets of wordy hospitals
 
-**Found by** the second session's fixer of calibration cases, who ran `benchmarks/first_cases.py` on both releases. It was a regression from
+**Found by** running `benchmarks/first_cases.py` on both releases. It was a regression from
 [the fix of a leak](fit-reads-one-patient.md).
 
 **How it showed.** On 10 general hospitals of 40,000 notes from the shared generator, `932df4e` covered 96.2% with sets of 35. The fixed blend

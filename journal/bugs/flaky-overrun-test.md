@@ -26,23 +26,23 @@ not measure that again. The other two tests then passed, on cores that were a li
 
 ## More of the kind
 
-In the second session's last CI run, other tests shared the machine, among them a whole `make test` pinned to 2 cores. Four tests failed that allow no
+In one CI run, other tests shared the machine, among them a whole `make test` pinned to 2 cores. Four tests failed that allow no
 node to be late: `..._fingerprint_hides_a_change_...`, `..._rolls_over_..._under_load[40-None]` and both cases of `..._six_fast_liars_...`.
 The first then failed 3 of 11 runs, all while that `make test` ran. In the one that was traced, an honest node stood still for 180 ms, and two hubs
 rightly went on without it. Side by side, `fe13a63` and the new code each passed 4 of 4. Why the node stood still is not known, nor what the other three met.
 No limit was changed.
 
-In the third session, `..._fingerprint_hides_a_change_...` ran nine times on `932df4e` and on `513d878`, each pair side by side on 18 cores that
+Later, `..._fingerprint_hides_a_change_...` ran nine times on `932df4e` and on `513d878`, each pair side by side on 18 cores that
 others were loading. One run failed on `932df4e`, at a load of 62,
 and two on `513d878`, at 37 and 52. In all three, every question was answered, the checker found no violation, and one honest plug-in node at a time
 was unfinished for a moment, as [the wait](../waiting.md) prescribes for a node that stalls. So the failure is older than the round's rules.
 Nine pairs can't show whether it became likelier. The test is unchanged, and CI passed it on cores of its own.
 
-## CI refused the third session for it
+## It failed in CI
 
 **Found by** CI on `94c1516`: 6.2% of answers had a surprise, against a limit of 5%. That run took 18% longer than the same tests had taken before.
 
-**Cause.** The test needs about 7.5 cores, and ran beside two other clusters. The third session had also made it dearer. Its turnstile read the clocks of up
+**Cause.** The test needs about 7.5 cores, and ran beside two other clusters. A recent change had also made it dearer. Its turnstile read the clocks of up
 to 64 running calls before each new one, and took a nap under a lock if any had ever computed for 1 ms. Here 66 calls wait at each of 16 nodes. In a profile
 of one such node, reading clocks was the largest single cost.
 
@@ -77,6 +77,6 @@ With a hub altered to count unchecked nodes, the changed node was seen to count 
 
 ## Its neighbour, with five liars
 
-`test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question` failed in the last session's first CI run, with 5.03% of surprises against 5%. That run had 18 cores for three
+`test_p1_five_liars_and_the_three_best_informed_nodes_late_on_each_question` failed in a later CI run, with 5.03% of surprises against 5%. That run had 18 cores for three
 clusters, with the outside check on the other 14. The test's nodes also hold many waiting calls. On 9 cores of its own it had no surprise in 3,000 answers, with this code and with `932df4e`, one run each.
 So the cause is taken to be lack of processor time, though the failing run was not traced. It now runs by itself too. Its limits, timing, workload and seed are unchanged.

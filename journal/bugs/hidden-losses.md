@@ -36,7 +36,7 @@ of the loss and was cut off until after a new order; and a harmless restore, aft
 node with no mark, and so sees the node's own before it can replace it. Whoever finds a receipt missing announces an alarm. The
 suspicion after a restore, its wait of 1.5 s and `is_restored` are gone. No node had to change.
 
-Since the first session a muting had a ballot, so its loss stopped the hubs until an operator calibrated, where a timer's
+Since an early fix a muting had a ballot, so its loss stopped the hubs until an operator calibrated, where a timer's
 calibration had been enough at the last release. The test of that had been changed to lose calibrations instead. It is back as it
 was. Mutings leave no receipt, and a loss with no receipt in it is ended by any calibration.
 

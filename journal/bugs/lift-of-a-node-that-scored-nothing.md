@@ -1,6 +1,6 @@
 # `mute --lift` accepted a node that had scored no case
 
-Seen in the third session, and reproduced in the driver's test: an operator's muting hides the cause `down`. The check for that looked only
+Seen once, and reproduced in the driver's test: an operator's muting hides the cause `down`. The check for that looked only
 for a missing fingerprint, but a node that was linked and silent has one. Once lifted, nothing marked it, so `calibrate --if-changed` left it.
 
 **Fix.** The lift counts the node's replies in the calibration, and is refused under a half, with the remedy.

@@ -1,6 +1,6 @@
 # After a merge, earlier misses were confirmed as covered
 
-**Found by** the fourth session's tester of clients and connectors: 32 of 43 sets that held only a sibling of the diagnosis.
+**Found by** a tester of clients and connectors: 32 of 43 sets that held only a sibling of the diagnosis.
 
 **Cause.** The set and the diagnosis were compared in today's edition, where both are one condition.
 

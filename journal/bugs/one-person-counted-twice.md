@@ -94,7 +94,7 @@ and a table that is indexed alone loses the letters under a drawn record's id. E
 
 ## An export that lacks the excluded record
 
-**Found by** the fourth session's tester of the operator's tools, in two forms.
+**Found by** a tester of the operator's tools, in two forms.
 
 **Notes that name their patients by identifier.** With the Patient file missing from a later export, 20 of 20 drawn patients were indexed again, as in 0.3.0.
 The digests of bare numbers, which the fix above had just added, ended that: the tester's script now finds none. A patient from an operator's list has no such digests, and

@@ -1,6 +1,6 @@
 # An ordinary token got `rate_limited` after a restart
 
-**Found by** the second session's outside check, in `open` at 300 questions a second. It came with [the fix for costly callers](costly-callers.md).
+**Found by** the outside check, in `open` at 300 questions a second. It came with [the fix for costly callers](costly-callers.md).
 
 **How it showed.** A hub restarted with all 40 nodes, and the library's queue was released on it. Within one second, 155 ordinary calls ended in 429,
 though the token was within its rate. L1 says that excess load is shed as `overloaded`.

@@ -1,6 +1,6 @@
 # "Nothing was saved" was said of an epoch that then took effect
 
-**Found by** reading, in the first session.
+**Found by** reading.
 
 **How it showed.** A hub wrote a record, was outbid, and lost its majority before it could reserve another number. The
 command said that nothing was saved. When the links returned, the record was given a new number and served.

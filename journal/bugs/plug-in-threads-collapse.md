@@ -68,7 +68,7 @@ side, and level in one. So a flood can still starve the other token on busy core
 
 ## On quiet cores, after the second attempt
 
-The review's script ran three times on `932df4e` and on `55734ed` in turn, in a sandbox that ran nothing else. The other token got 40, 106 and 0 of 300
+The review's script ran three times on `932df4e` and on `55734ed` in turn, on a machine that ran nothing else. The other token got 40, 106 and 0 of 300
 answers on the release, and 31, 0 and 0 now. It wants 240. So taking turns **did not fix the case that first showed the bug**, though it passes its own
 test with a plug-in that computes only in Python.
 

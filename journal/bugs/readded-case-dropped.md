@@ -1,6 +1,6 @@
 # A case that was put back on purpose was dropped again
 
-**Found by** the tester of the second session's late fixes. It came with that session's fix for a muting after a restore.
+**Found by** a tester of late fixes. It came with the fix for a muting after a restore.
 
 **How it showed.** `calibrate FILE`, `cases remove`, `calibrate FILE` and `calibrate` left 299 of 300 cases, and the log blamed a restore.
 

@@ -1,7 +1,7 @@
 # Skipping a half-idle plug-in filled sets, and got it muted
 
-**Found by** the fourth session's tester of the core. One token asked at half of a slower plug-in's capacity, in an epoch with no cap. Then 11 to 19%
-of answers held every candidate, and the node was muted within 20 s. `932df4e` had neither, so the third session's earlier relief caused it.
+**Found by** a tester of the core. One token asked at half of a slower plug-in's capacity, in an epoch with no cap. Then 11 to 19%
+of answers held every candidate, and the node was muted within 20 s. `932df4e` had neither, so the earlier relief caused it.
 
 **Cause.** A hub skipped the node once about one call was ahead, which random arrivals often give. With no useful bound, a skipped node's whole vote fills the set.
 

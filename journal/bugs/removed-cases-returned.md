@@ -1,6 +1,6 @@
 # A removed case still returned after a restore
 
-**Found by** the second session's testers of [the fixes to restores](restores-that-did-not-restore.md).
+**Found by** testers of [the fixes to restores](restores-that-did-not-restore.md).
 
 **How it showed.** In three ways. Every node had restarted, and another profile calibrated. Or a calibration came before the only node
 that remembered, and the case then stayed for good. And a hub that served the backup's epoch could send the case as a replay, which was seen by reading.

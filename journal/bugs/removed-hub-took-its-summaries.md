@@ -1,6 +1,6 @@
 # `hub remove` gave up an unlinked hub's summaries in silence
 
-**Found by** the second session's tester of the operator's tools.
+**Found by** a tester of the operator's tools.
 
 **How it showed.** An answering-only hub gave 100 answers while no replica was in reach, and was stopped. `hub remove` said to delete it, and `audit`
 then lacked all 100 with no warning.

@@ -19,6 +19,6 @@ the postings left 58%.
 **Still open.** A phrase of common words is still searched for, so its time depends on how many notes have it. A trial of the first
 variant gave 52% there. So is a word that reaches the floor only by counting a patient once affirmed and once negated.
 `tests/known_issues/test_reply_time.py` shows the phrase: 1,175 calls against 1,125. No fix was tried, since passing over
-such names would change scores, and with them every fingerprint, in the last session.
+such names would change scores, and with them every fingerprint, just before a release.
 
 **Since 0.5.0**, [phrases are hidden too](../phrase-times.md).

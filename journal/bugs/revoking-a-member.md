@@ -28,7 +28,7 @@ A certificate that expires on a live link closes it at the next heartbeat, which
 
 ## Revoked by its serial number alone
 
-**Found by** the third session's promise check (T2). The released API, library and command name no member, so such a node took a spare place. After a
+**Found by** the promise check (T2). The released API, library and command name no member, so such a node took a spare place. After a
 hub's restart it could also go together with three stalled nodes, and get a whole vote: 65 answers in `open`.
 
 **Fix.** A hub distrusts a node while the certificate of its latest link is revoked, or, if it has had none, once it dials with a revoked one.

@@ -35,7 +35,7 @@ copy would spare a starved hub the wait, and lose summaries just when hubs are i
 
 ## The cost on the main job
 
-`932df4e` and `eabc5a4` ran in turn, three times each, in a sandbox of 32 cores that ran nothing else. Its host kept the first three runs waiting for cores.
+`932df4e` and `eabc5a4` ran in turn, three times each, on a machine of 32 cores that ran nothing else. Its host kept the first three runs waiting for cores.
 The job was `benchmarks/cluster.py WORKLOAD open honest --seconds 20 --seed 1 --slow`, on 40 hospitals of 50,000 notes at 300 questions a second.
 The difference is that of all the round's fixes. Before this one, [the median was 23 to 28 ms](answer-before-record.md#the-cost-with-the-sync).
 
@@ -44,7 +44,7 @@ The difference is that of all the round's fixes. Before this one, [the median wa
 | `932df4e` | 11.5, 16.2, 8.9 | 96, 131, 33 | 8.0, 8.3, 7.8 | 2.7, 2.8, 2.6 | All | 98.4% | 1.80 |
 | `eabc5a4` | 141, 63, 86 | 391, 134, 166 | 8.5, 8.2, 8.8 | 3.2, 3.3, 3.4 | All | 98.2% | 1.63 |
 
-The last session timed `37c6a36` against the release in the same way. All questions were answered, with the same coverage and sizes as above.
+Later, `37c6a36` was timed against the release in the same way. All questions were answered, with the same coverage and sizes as above.
 
 | | p50, ms | p99, ms | Cores | Of those, hubs |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # A readmitted hospital that was revoked by serial took a spare place
 
-**Found by** the fourth session's tester of the operator's tools. At a restarted hub, `liars_tolerated` was one too high in 22 of 22 answers.
+**Found by** a tester of the operator's tools. At a restarted hub, `liars_tolerated` was one too high in 22 of 22 answers.
 
 **Cause.** So that an old key can't cost its successor a place, hubs exempted every member that had ever been revoked by name.
 

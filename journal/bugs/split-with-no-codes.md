@@ -10,7 +10,7 @@
 stored cases are refused without `--no-splits`. A file is taken instead. That leaves earlier confirmed cases with the broad answer, so such
 an edition is remembered as a split of any condition, and they are refused as after a coded split.
 
-**Dropped.** The lead was to refuse only a condition for which no case is stored. But one `--add` of finely labelled cases gives it a waiting case,
+**Dropped.** The idea was to refuse only a condition for which no case is stored. But one `--add` of finely labelled cases gives it a waiting case,
 while the older files still have the broad answer. The test has that sequence.
 
 **Tests.** `tests/hub/test_splits.py`. Tests of other matters that add an uncoded condition now give `no_splits`.

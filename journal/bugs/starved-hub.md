@@ -42,7 +42,7 @@ the hub that they share. A token is verified once. With the real turns and RS256
 
 ## On quiet cores
 
-`starved_hub.py` ran three times on `932df4e` and on `55734ed` in turn, in a sandbox that ran nothing else. Its p99 was 10.7, 11.7 and 27.4 s on the
+`starved_hub.py` ran three times on `932df4e` and on `55734ed` in turn, on a machine that ran nothing else. Its p99 was 10.7, 11.7 and 27.4 s on the
 release, and is 2.0, 2.3 and 2.1 s. It wants 1 s, so it still fails. Of 10,800 questions, the release answered 1,044, 1,329 and 3,126, however late,
 and this code 1,076, 392 and 809. `tests/known_issues/test_floods.py` shows what is left.
 

@@ -1,6 +1,6 @@
 # `status()` gave no epoch from a hub that had just started
 
-**Found by** the fourth session's tester of clients and connectors: in 35 of 707 calls after wipes, and 1 of 573 after restarts.
+**Found by** a tester of clients and connectors: in 35 of 707 calls after wipes, and 1 of 573 after restarts.
 
 **Cause.** The client passed over a hub in an older epoch, but not one in none.
 

@@ -1,6 +1,6 @@
 # The hub's own calibration got live questions refused
 
-**Found by** the second session's tester of the answering path. It came with [the fix for slow nodes](slow-nodes-at-calibration.md).
+**Found by** a tester of the answering path. It came with [the fix for slow nodes](slow-nodes-at-calibration.md).
 
 **How it showed.** With plug-ins about 80% busy, the hub calibrated again to take back a slow node, and 28 to 37% of live questions got `overloaded` meanwhile.
 

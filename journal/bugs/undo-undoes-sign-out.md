@@ -1,6 +1,6 @@
 # Undo and redo brought a pasted token back after "Sign out"
 
-**Found by** the second session's tester of clients and connectors.
+**Found by** a tester of clients and connectors.
 
 **How it showed.** Paste a token, sign in, and sign out or go idle. Ctrl+Z and then Ctrl+Y put the token back in its field, and Enter
 signed in as that clinician.

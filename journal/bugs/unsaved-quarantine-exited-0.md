@@ -1,6 +1,6 @@
 # An unsaved quarantine exited with 0
 
-**Found by** a tester in the second session, and left then because release 0.3.0 documents it.
+**Found by** a tester, and left then because release 0.3.0 documents it.
 
 **How it showed.** With two of three hubs down, `quarantine` printed a remark and exited with 0. A script could not tell that from a
 saved order, though one lost disk could undo it. It did the same when too few nodes had heard of the order.
