@@ -462,11 +462,13 @@ def certificate_revoked_and_disks_lost(rig):
 
 
 def every_disk_lost_and_restored(rig):
+    """From a backup that has the newest epoch. `crossings` and `edges` lose one."""
     source, target, _ = roles(rig)
-    backup = rig.folder / "backup.zip"
-    backup.unlink(missing_ok=True)
-    since = now()
-    command("hub", "backup", rig.processes[source]["config"], backup)
+    backup, epoch = rig.folder / "backup.zip", None
+    while epoch != (epoch := rig.json(source, "/v1/status")[1]["stored_epoch"]):
+        backup.unlink(missing_ok=True)
+        since = now()
+        command("hub", "backup", rig.processes[source]["config"], backup)
     rig.kill(HUBS)
     rig.note("every disk lost", since=since)
     for hub in HUBS:
