@@ -190,6 +190,37 @@ def a_token_from_the_authority(rig):
     expect("T14 it works, and an altered one does not", codes == [[200] * 3, [401] * 3], codes)
 
 
+def tokens_and_their_rates(rig):
+    token = rig.issue("slow-caller", rate_per_s=2)
+    files = [path for hub in rig.hubs for path in rig.data(hub).glob("orders.sqlite*")]
+    held = [any(e.encode() in path.read_bytes() for path in files) for e in ("slow-caller", token)]
+    expect("T12 hubs keep a token's name, and not the token", held == [True, False], held)
+    paths = "/v1/status", "/v1/catalogue", "/v1/services", "/v1/audit", "/metrics", "/openapi.json"
+    codes = [rig.call("hub-0", path, token="unknown")[0] for path in paths]
+    expect("T13 each call needs a token", set(codes) == {401}, codes)
+    since, body = now(), {"question": rig.heldout[0]["question"]}
+    codes = [rig.call("hub-1", "/v1/answers", body, token=token)[0] for _ in range(40)]
+    most = 2 * (now() - since + 5)  # with a burst of a few seconds
+    is_held = set(codes) == {200, 429} and codes.count(200) <= most
+    expect("L3 a hub applies its rate", is_held, codes.count(200))
+
+
+def settings_and_budgets(rig):
+    codes = []
+    for budget in 3, 2:
+        rig.calibrate("hub-0", budget=budget, trial=True, force=True)
+        codes.append(rig.events[-1]["status"])
+    expect("M2 a budget must be under a third", codes == [422, 200], codes)
+    before = epoch(rig)
+    rig.calibrate("hub-0", deadline_ms=before["deadline_ms"] + 50, force=True)
+    rig.calibrate("hub-1", force=True)
+    rig.settle()
+    keys = "budget", "questions", "catalogue_digest", "deadline_ms"
+    want = before | {"deadline_ms": before["deadline_ms"] + 50}
+    changed = [key for key in keys if epoch(rig)[key] != want[key]]
+    expect("D7 a setting that is left out stays", not changed, changed)
+
+
 def a_new_signing_key(rig):
     def key():
         return rig.call("hub-0", "/v1/status")[1]["signing_key"]
@@ -277,6 +308,8 @@ CASES = [
     advice_only_reorders,
     an_agent_asks,
     a_token_from_the_authority,
+    tokens_and_their_rates,
+    settings_and_budgets,
     a_new_signing_key,
     leads_until_diagnoses_prove_the_epoch,
     every_slow_plug_in_restarts,
