@@ -1,9 +1,14 @@
-"""Runs a national consortium on one machine: real hubs and nodes, with nearly free scorers.
+"""Runs a national consortium on one machine, with every hub and node as its own process.
 
-    python benchmarks/national.py FOLDER [--nodes 250] [--cases 25000] [--rates 100 500]
+    python benchmarks/national.py FOLDER calibrate loads changes [--nodes 250] [--services 2]
 
-It calibrates, offers each rate, and then changes epoch while every hub is asked. It needs about
-20 GB of memory and 7 of disk. FOLDER must be new, and keeps the logs.
+    calibrate  Gives each service its first epoch
+    loads      Offers --rate, calm and then with liars and stalls, and with a burst of three times
+    changes    Changes epoch while every hub is asked
+
+Scorers are nearly free, unless a new FOLDER is given a --workload of notes. FOLDER keeps the
+cluster and its logs, so that later steps can be run by themselves. It needs about 25 GB of memory
+and 10 of disk. A refusal counts as an endless wait.
 """
 
 import argparse
@@ -16,14 +21,25 @@ import sys
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from cluster import PRIVACY, cpu_seconds
+from msgspec.structs import replace
 from national_scorer import LIKELY, chance
+from path import reopened
+from services import memory_mb
+from stalls import stalling
 
+from concordance.client.profile import read_profile
+from concordance.files.questions import read_questions
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
+from concordance.measure.load.run import run_load
+from concordance.measure.load.schedule import Arrival, Traffic, schedule
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+BURST_S = 10
 
 
 def write(path, rows):
@@ -67,9 +83,7 @@ def peaks_mb(cluster, hub):
 
 
 def processor_s(cluster, names):
-    pids = (pid for name in names for pid in family(cluster.processes[name].pid))
-    fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
-    return sum(int(each[11]) + int(each[12]) for each in fields) / os.sysconf("SC_CLK_TCK")
+    return sum(cpu_seconds(cluster.processes[name].pid) for name in names)
 
 
 def longest_gap_s(cluster, hub, epoch):
@@ -93,45 +107,109 @@ def longest_gap_s(cluster, hub, epoch):
     return round(longest_s, 2)
 
 
-def start(cluster):
+@contextmanager
+def on_cores(cluster, *, of_hubs):
     """Hubs get cores of their own. Among so many processes, each would get almost no share."""
     cores = sorted(os.sched_getaffinity(0))
     split = min(max(3 * len(cores) // 8, 1), 3 * len(cluster.hubs))
-    for names, own in (cluster.hubs, cores[:split]), (cluster.nodes, cores[split:]):
-        os.sched_setaffinity(0, own)
-        cluster.restart(*names, wait=False)
-    os.sched_setaffinity(0, cores)
+    os.sched_setaffinity(0, cores[:split] if of_hubs else cores[split:] or cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+def start(cluster):
+    for names in cluster.hubs, cluster.nodes:
+        with on_cores(cluster, of_hubs=names is cluster.hubs):
+            cluster.restart(*names, wait=False)
     cluster.wait_ready(*cluster.processes, limit_s=600)
 
 
-def offer(cluster, options, rate, label=""):
-    """Hubs note every question in the file before the load, so it has no more than are asked."""
-    lines = (cluster.workload / "heldout.jsonl").read_text().splitlines(keepends=True)
-    some = random.sample(lines, min(rate * options.duration, len(lines)))
-    (file := cluster.directory / "asked.jsonl").write_text("".join(some))
-    before_s = [processor_s(cluster, each) for each in (cluster.hubs, cluster.nodes)]
-    asked = file, "--rate", rate, "--duration", options.duration, "--hot-share", 0.3
-    load, _ = command(cluster, "bench", *asked, "--check", options.check, "--json")
+def services_of(options):
+    """The first has no name, so that a release with no services can be timed too."""
+    return [None, *(f"service-{at}" for at in range(1, options.services))]
+
+
+def calibrate(cluster, options):
+    """Memory is the highest that one hub held with its children, as a proportional set size."""
+    files = cluster.workload / "calibration.jsonl", "--catalogue"
+    rows = list(map(json.loads, (cluster.workload / "catalogue.jsonl").read_text().splitlines()))
+    pids = [cluster.processes[hub].pid for hub in cluster.hubs]
+    for at, service in enumerate(services_of(options)):
+        own = cluster.directory / f"catalogue-{at}.jsonl"
+        write(own, rows + [{"text": f"another condition {each}"} for each in range(at)])
+        words = *files, own, "--json", *["--guide"] * options.guide
+        words += ("--service", service) if service else ()
+        with ThreadPoolExecutor(1) as thread:
+            calibrating, most_mb = thread.submit(command, cluster, "calibrate", *words), 0
+            while not calibrating.done():
+                most_mb = max(most_mb, *map(memory_mb, pids))
+                time.sleep(0.5)
+        report, spent_s = calibrating.result()
+        print(f"calibration: {report['outcome']} in {spent_s:.0f} s and {most_mb:.0f} MB,", end=" ")
+        print(f"size_bound {report['size_bound']}", *report["notes"], sep="\n  ", flush=True)
+
+
+def arrivals_for(stages, questions):
+    """Each stage is a rate and its seconds. Three questions in ten are hot."""
+    found, from_s = [], 0
+    for rate, seconds in stages:
+        traffic = Traffic(rate, seconds, hot_share=0.3, seed=random.getrandbits(32))
+        found += (Arrival(from_s + e.at_s, e.question_index) for e in schedule(traffic, questions))
+        from_s += seconds
+    return found
+
+
+def offer(cluster, heldout, label, stages, services=(None,), checked=0):
+    """The services share the rates evenly. Processor time is for each question that was offered."""
+    shares = [(rate / len(services), seconds) for rate, seconds in stages]
+    profile, groups = read_profile(cluster.profile), (cluster.hubs, cluster.nodes)
+    before_s = [processor_s(cluster, each) for each in groups]
+
+    def ask(service):
+        own = replace(profile, service=service) if service else profile
+        return run_load(own, heldout, arrivals_for(shares, len(heldout)), sets_to_check=checked)
+
+    with ThreadPoolExecutor() as threads:
+        loads = list(threads.map(ask, services))
     hubs_ms, nodes_ms = (
-        1000 * (processor_s(cluster, names) - spent_s) / load["questions"]
-        for names, spent_s in zip((cluster.hubs, cluster.nodes), before_s, strict=True)
+        1000 * (processor_s(cluster, names) - spent_s) / sum(each.questions for each in loads)
+        for names, spent_s in zip(groups, before_s, strict=True)
     )
-    shown = "answered", "questions", "p50_ms", "answered_p99_ms", "coverage", "mean_set_size"
-    figures = (f"{name} {load[name] or 0:.5g}," for name in (*shown, "mean_missing"))
-    print(f"{rate} a second{label}:", *figures, end=" ")
-    print(f"hubs {hubs_ms:.1f} ms and nodes {nodes_ms:.1f} ms for each", flush=True)
+    for load in loads:
+        assert not load.wrong_sets, load.wrong_sets
+        figures = (
+            f"{load.answered}/{load.questions}, p50 {load.p50_ms:.0f} p99 {load.p99_ms:.0f} ms,",
+            f"size {load.mean_set_size:.1f} cover {load.coverage:.3f}",
+            f"missing {load.mean_missing:.1f}, cpu {hubs_ms:.1f}+{nodes_ms:.0f} ms",
+        )
+        shown = [f"{load.sets_checked} sets are the rule's"] if checked else figures
+        print(f"{label}:", *shown, *load.refusals, flush=True)
 
 
-def offer_all(cluster, options):
-    """Each rate. Then a twentieth of the nodes are paused, for the last and three times that."""
-    for rate in options.rates:
-        offer(cluster, options, rate)
-    for rate in options.rates[-1:]:
-        cluster.pause(*(paused := cluster.nodes[10::20]))
-        for times in 1, 3:
-            offer(cluster, options, times * rate, f", with {len(paused)} paused")
-        cluster.resume(*paused)
-        cluster.wait_ready(*paused, limit_s=60)
+def loads(cluster, options):
+    """A fifth of the nodes hide the answer. A twentieth are paused, half of them throughout."""
+    rows = read_questions(cluster.workload / "heldout.jsonl", None).questions
+    heldout, nodes = [replace(each, candidates=None) for each in rows], cluster.nodes
+    steady = [(options.rate, options.seconds)]
+    around = options.rate, options.seconds / 3
+    burst = [around, (3 * options.rate, BURST_S), around]
+    offer(cluster, heldout, "just started", [around])
+    offer(cluster, heldout, "calm", steady)
+    liars, dark = nodes[4::5], nodes[10::40]
+    with on_cores(cluster, of_hubs=False):
+        cluster.restart(*liars, lie="hide", wait=False)
+    cluster.wait_ready(*liars, limit_s=300)
+    cluster.pause(*dark)
+    others = [cluster.processes[name].pid for name in nodes if name not in {*liars, *dark}]
+    with stalling(others, lanes=2 * len(dark) - 1):
+        for count in sorted({1, options.services}):
+            services = services_of(options)[:count]
+            offer(cluster, heldout, f"faults, {count}", steady, services)
+            offer(cluster, heldout, f"burst, {count}", burst, services)
+        offer(cluster, heldout, "checked", [(50, 3)], services, options.check)
+    cluster.resume(*dark)
 
 
 def change_epoch(cluster, label, *words):
@@ -143,38 +221,49 @@ def change_epoch(cluster, label, *words):
     print("peak MB:", "; ".join(peaks_mb(cluster, hub) for hub in cluster.hubs), flush=True)
 
 
-def run(cluster, options):
-    cases, catalogue = (cluster.workload / f"{each}.jsonl" for each in ("calibration", "catalogue"))
-    report, spent_s = command(cluster, "calibrate", cases, "--catalogue", catalogue, "--json")
-    print(f"calibration: {report['outcome']} in {spent_s:.0f} s,", end=" ")
-    print(f"size_bound {report['size_bound']}", *report["notes"], sep="\n  ", flush=True)
-    print("peak MB:", "; ".join(peaks_mb(cluster, hub) for hub in cluster.hubs), flush=True)
-    offer_all(cluster, options)
+def changes(cluster, options):
     change_epoch(cluster, "a muting", "mute", cluster.nodes[0])
     cluster.configure(cluster.nodes[1], support_step=2)
     cluster.restart(cluster.nodes[1])
     change_epoch(cluster, "one changed hospital", "calibrate", "--if-changed")
 
 
+STEPS = {"calibrate": calibrate, "loads": loads, "changes": changes}
+
+
+def created(options):
+    recipe = Recipe(options.workload or options.folder / "workload")
+    if not options.workload:
+        write_workload(recipe.workload, options.nodes, options.cases, options.conditions)
+        recipe = replace(recipe, scorer="national_scorer:Cheap")
+    cluster = Cluster.create(options.folder / "cluster", recipe)
+    for hub in cluster.hubs:  # or a node that was left behind would be scored under the load
+        cluster.configure(hub, automatic_rescoring=False)
+    for node in cluster.nodes if options.workload else ():
+        cluster.configure(node, **PRIVACY)
+    return cluster
+
+
 def main():
-    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("folder", type=Path)
-    numbers = {"nodes": 250, "cases": 25_000, "conditions": 5_000, "duration": 10, "check": 0}
-    for name, default in numbers.items():
+    parser.add_argument("steps", nargs="+", choices=STEPS)
+    parser.add_argument("--workload", type=Path)
+    parser.add_argument("--guide", action="store_true", help="calibrate with it")
+    numbers = {"nodes": 250, "cases": 25_000, "conditions": 5_000, "services": 2}
+    for name, default in (numbers | {"rate": 500, "seconds": 12, "check": 50}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--rates", type=int, nargs="*", default=[100, 500])
     options = parser.parse_args()
-    workload = options.folder / "workload"
-    write_workload(workload, options.nodes, options.cases, options.conditions)
-    os.environ["PYTHONPATH"] = str(Path(__file__).parent)
-    recipe = Recipe(workload, scorer="national_scorer:Cheap")
-    with Cluster.create(options.folder / "cluster", recipe) as cluster:
-        for hub in cluster.hubs:  # or a node that was left behind would be scored under the load
-            cluster.configure(hub, automatic_rescoring=False)
+    os.environ["PYTHONPATH"] = str(Path(__file__).parent.resolve())
+    folder, ports = options.folder / "cluster", ExitStack()
+    with ports, reopened(folder, ports) if folder.exists() else created(options) as cluster:
         started_s = time.monotonic()
         start(cluster)
-        print(f"{options.nodes} nodes up in {time.monotonic() - started_s:.0f} s", flush=True)
-        run(cluster, options)
+        print(f"{len(cluster.nodes)} nodes up in {time.monotonic() - started_s:.0f} s", flush=True)
+        for step in options.steps:
+            STEPS[step](cluster, options)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ Each node blurs those chances in its own way, and fills its reply with a tail of
 import random
 import zlib
 from array import array
+from copy import copy
 
 LIKELY = 96
 _BLURS = 251
@@ -32,8 +33,9 @@ class Cheap:
         return [1.0] * len(candidates)
 
     def for_catalogue(self, conditions):
-        self._places = array("H", range(len(conditions))) * 2
-        return self
+        own = copy(self)  # since each service has its catalogue
+        own._places = array("H", range(len(conditions))) * 2
+        return own
 
     def best(self, question, count):
         drawn = zlib.crc32((question + self.fingerprint).encode())
