@@ -22,10 +22,12 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from itertools import cycle
 from pathlib import Path
 
 from cluster import PRIVACY, cpu_seconds
 from msgspec.structs import replace
+from national_giver import TABLE
 from national_scorer import LIKELY, chance
 from path import reopened
 from services import memory_mb
@@ -148,7 +150,9 @@ def calibrate(cluster, options):
                 time.sleep(0.5)
         report, spent_s = calibrating.result()
         print(f"calibration: {report['outcome']} in {spent_s:.0f} s and {most_mb:.0f} MB,", end=" ")
-        print(f"size_bound {report['size_bound']}", *report["notes"], sep="\n  ", flush=True)
+        bound = f"size_bound {report['size_bound']}"
+        guide = [str(report["guide"])] if options.guide else []
+        print(bound, *guide, *report["notes"], sep="\n  ", flush=True)
 
 
 def arrivals_for(stages, questions):
@@ -244,6 +248,12 @@ def created(options):
     return cluster
 
 
+def lend_tables(cluster, kept):
+    cluster.set_node_program("national_giver")
+    for node, table in zip(cluster.nodes, cycle(sorted(kept.resolve().glob("*.table")))):
+        cluster.set_environment(node, {TABLE: str(table)})
+
+
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
@@ -252,6 +262,7 @@ def main():
     parser.add_argument("steps", nargs="+", choices=STEPS)
     parser.add_argument("--workload", type=Path)
     parser.add_argument("--guide", action="store_true", help="calibrate with it")
+    parser.add_argument("--tables", type=Path, help="nodes give those that harvest.py kept here")
     numbers = {"nodes": 250, "cases": 25_000, "conditions": 5_000, "services": 2}
     for name, default in (numbers | {"rate": 500, "seconds": 12, "check": 50}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
@@ -259,6 +270,8 @@ def main():
     os.environ["PYTHONPATH"] = str(Path(__file__).parent.resolve())
     folder, ports = options.folder / "cluster", ExitStack()
     with ports, reopened(folder, ports) if folder.exists() else created(options) as cluster:
+        if options.tables:
+            lend_tables(cluster, options.tables)
         started_s = time.monotonic()
         start(cluster)
         print(f"{len(cluster.nodes)} nodes up in {time.monotonic() - started_s:.0f} s", flush=True)
