@@ -30,7 +30,7 @@ from concordance.lab.synth.questions import questions
 from concordance.lab.synth.sizes import CALIBRATION_QUESTIONS, DEFAULT_DOCUMENTS, DEFAULT_HELDOUT
 from concordance.lab.synth.world import make_world
 from concordance.node import snapshots
-from concordance.node.config import BUILT_IN_SCORER, NodeConfig, ScorerConfig
+from concordance.node.config import BUILT_IN_SCORER, DEFAULT_MIN_PATIENTS, NodeConfig, ScorerConfig
 from concordance.node.exclusions_file import ExclusionsFile
 from concordance.provision.authority import Authority
 from concordance.provision.founding import HUB_CONFIG, PROFILE, found
@@ -61,6 +61,7 @@ def write_kits(options):
         sign_request(authority, make_request(authority.kit(name), name))
         path = authority.kit(name) / NODE_CONFIG
         changes = {"scorer": ScorerConfig(options.scorer), "min_patients": options.min_patients}
+        changes |= {"gives_counts": options.min_patients >= DEFAULT_MIN_PATIENTS}
         write_settings(path, replace(read_settings(path, NodeConfig), **changes))
     layout = Layout(1, hubs, nodes, ".", [], Recipe(options.folder, len(plans)))  # liars read it
     write_settings(options.folder / LAYOUT_FILE, layout)

@@ -248,10 +248,10 @@ def created(options):
     return cluster
 
 
-def lend_tables(cluster, kept):
-    cluster.set_node_program("national_giver")
-    for node, table in zip(cluster.nodes, cycle(sorted(kept.resolve().glob("*.table")))):
-        cluster.set_environment(node, {TABLE: str(table)})
+def lent_tables(nodes, kept):
+    """Each node's environment, for national_giver.py."""
+    tables = cycle(sorted(kept.resolve().glob("*.table")))
+    return {node: {TABLE: str(table)} for node, table in zip(nodes, tables, strict=False)}
 
 
 def main():
@@ -271,7 +271,9 @@ def main():
     folder, ports = options.folder / "cluster", ExitStack()
     with ports, reopened(folder, ports) if folder.exists() else created(options) as cluster:
         if options.tables:
-            lend_tables(cluster, options.tables)
+            cluster.set_node_program("national_giver")
+            for node, variables in lent_tables(cluster.nodes, options.tables).items():
+                cluster.set_environment(node, variables)
         started_s = time.monotonic()
         start(cluster)
         print(f"{len(cluster.nodes)} nodes up in {time.monotonic() - started_s:.0f} s", flush=True)

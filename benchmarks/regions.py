@@ -11,10 +11,12 @@ answer. A step does nothing on a machine that it is not for. Each result is a fi
     prepare    All        Copies the kits to --data, and writes and indexes the notes
     watch      All        Begins to record where the time goes, for breakdown.py
     start      All        Starts whatever is not running. The last --liars hospitals then lie.
+                          With --tables, nodes give those, as in national.py.
     stop       All        Stops every process, or with --dark N kills the first N hospitals
-    calibrate  Caller     Waits for every node, and calibrates
+    calibrate  Caller     Waits for every node, and calibrates, perhaps with --guide
     load       Caller     Offers each of --rates for --seconds, with --stalled nodes paused
-    record     Caller     Offers the first rate, and records other calls and writes beside it
+    record     Caller     Offers the first rate, and records other calls and writes beside it.
+                          It reports each silence, which is a second or more with no answer.
     judge      Caller     Checks that record against the promises, and exits with 1 if one broke
     sizes      First hub  The table of planes.py, from the newest epoch
     usage      All        Each process's processor time, peak memory and last log lines
@@ -48,7 +50,7 @@ from concordance import Client
 from concordance.client.errors import Refusal, Unreachable
 from concordance.files.catalogue import read_catalogue
 from concordance.lab.chaos.callers import calling
-from concordance.lab.chaos.history import Calibrated, Fault, History, Injection, load, save
+from concordance.lab.chaos.history import PLAIN, Calibrated, Fault, History, Injection, load, save
 from concordance.lab.chaos.report import report_on
 from concordance.lab.chaos.rig import two_way
 from concordance.lab.chaos.sightings import client_of, watching_replicas
@@ -80,6 +82,13 @@ def plan(options):
     kept = {key: getattr(options, key) for key in ("notes", "cases", "conditions")}
     whole = {"machines": machines, "hubs": names, "nodes": nodes, **kept}
     (options.plan / "plan.json").write_text(json.dumps(whole))
+
+
+def silences(history):
+    """From one answer through the client library to the next."""
+    offset_s, calls = time.time() - time.monotonic(), (call for call, _ in history.answers())
+    times_s = sorted(round(e.returned_s + offset_s, 2) for e in calls if e.caller != PLAIN)
+    return [(a, b) for a, b in itertools.pairwise(times_s) if b - a >= 1]
 
 
 class Machine:
@@ -124,7 +133,7 @@ class Machine:
                 indexed = threads.map(self.index, self.nodes)
                 subprocess.run(words, check=True)
                 list(indexed)
-        elif not self.processes:
+        elif self.nodes or not self.processes:  # liars read the answers
             national.write_workload(self.workload, 0, self.plan.cases, self.plan.conditions)
         self.data.mkdir(exist_ok=True)
         subprocess.run(["sync", "--file-system", self.data], check=True)  # or kits could be lost
@@ -149,9 +158,13 @@ class Machine:
         for name, process in self.processes.items():
             if not process.running:
                 words = [*CONCORDANCE, self.config(name).stem, "run", str(self.config(name))]
+                own = {}
                 if name in liars:
                     words = launch.command(self.options.plan, self.workload, words[-1], "hide")
-                process.start(words, self.data, environment, ())
+                elif self.options.tables and name in self.nodes:
+                    words = [sys.executable, "-m", "national_giver", "", "", words[-1]]
+                    own = national.lent_tables(self.plan.nodes, self.options.tables)[name]
+                process.start(words, self.data, environment | own, ())
 
     def stop(self):
         if dark := self.plan.nodes[: self.options.dark]:
@@ -211,9 +224,8 @@ class Caller(Machine):
         self.wait_until(lambda view: all(node.connected for node in view.nodes), self.plan.hubs)
         cases, catalogue = (self.workload / f"{e}.jsonl" for e in ("calibration", "catalogue"))
         with self.phase("calibrate"):
-            report, took_s = national.command(
-                self, "calibrate", cases, "--catalogue", catalogue, "--json"
-            )
+            words = cases, "--catalogue", catalogue, "--json", *["--guide"] * self.options.guide
+            report, took_s = national.command(self, "calibrate", *words)
         shown = "took_s", "outcome", "expected_set_size", "size_bound", "notes"
         self.report("calibration", report | {"took_s": round(took_s, 1)}, *shown)
 
@@ -240,6 +252,7 @@ class Caller(Machine):
             self.wait_until(lambda e: e.epoch and (e.voting or e.answering_only), self.plan.hubs)
         save(history, self.data / "history.json.gz")
         (self.data / "tokens.json").write_text(json.dumps(tokens))
+        self.report(f"silences-{time.time():.0f}", {"unix_s": silences(history)})
         offering.result()
         muting.result()
 
@@ -318,6 +331,8 @@ def main():
     parser.add_argument("plan", type=lambda text: Path(text).resolve())
     parser.add_argument("--hubs", nargs="+", help="each one's host")
     parser.add_argument("--notes")
+    parser.add_argument("--guide", action="store_true")
+    parser.add_argument("--tables", type=Path)
     parser.add_argument("--label", default="", help="what sets this load apart")
     parser.add_argument("--no-epochs", action="store_true", help="`record` then makes none")
     numbers = {"hospitals": 250, "node-machines": 30, "cases": 25_000, "conditions": 5_000}
