@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, fields
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -97,17 +98,21 @@ class Liar(Node):
 
     def at_once_for(self, scorer: OpenScorer, is_live: bool) -> AtOnce | None:
         """To hide, it needs only its own reply, so it can be as prompt as an honest node."""
-        if not (is_live and self._lie.strategy == "hide" and scorer.inline):
+        if not self._hides_quickly(scorer, is_live):
             return None
-        workers, catalogue = self._workers_for(scorer), scorer.catalogue
-
-        def hide(own: bytes, text: str, listed: list[str]) -> bytes:
-            answer = self._questions.answer_to(text, listed, catalogue)
-            return hidden(own, text, answer, len(catalogue or listed), is_open=bool(catalogue))
-
+        workers, hide = self._workers_for(scorer), partial(self._hidden, scorer.catalogue)
         return lambda texts, lists, findings: [
             *map(hide, workers.score_at_once(scorer, texts, lists, findings), texts, lists)
         ]
+
+    def _hides_quickly(self, scorer: OpenScorer, is_live: bool) -> bool:
+        return is_live and self._lie.strategy == "hide" and scorer.inline
+
+    def _hidden(
+        self, catalogue: Catalogue | None, own: bytes, text: str, listed: list[str]
+    ) -> bytes:
+        answer = self._questions.answer_to(text, listed, catalogue)
+        return hidden(own, text, answer, len(catalogue or listed), is_open=bool(catalogue))
 
     def handle(self, job: Job) -> None:
         """Repeats its calibration on a replay, and otherwise answers as its lie says."""
@@ -133,7 +138,11 @@ class Liar(Node):
 
     def _consider(self, job: Job) -> None:
         def go_on(own: bytes | None) -> None:
-            self._send(job, self._questions.with_only(job, self._index, own))
+            # A liar that has fallen behind must catch up as an honest node would.
+            if own and self._hides_quickly(job.scorer, job.epoch > CALIBRATION):
+                job.reply(self._hidden(job.catalogue, own, job.question, job.candidates))
+            else:
+                self._send(job, self._questions.with_only(job, self._index, own))
 
         if recorded := self._questions.recall(job):
             self._send(job, recorded)
