@@ -40,7 +40,8 @@ class Cheap:
     def best(self, question, count):
         drawn = zlib.crc32((question + self.fingerprint).encode())
         last = question.rpartition(" ")[2]
-        first = int(last) if last.isdigit() else 0
+        # A hub's rehearsal ends with any number.
+        first = int(last) % (len(self._places) // 2) if last.isdigit() else 0
         tail = first + LIKELY + drawn % (len(self._places) // 5)
         places = self._places[first : first + LIKELY] + self._places[tail : tail + count]
         return places[:count], self._weights[drawn % _BLURS][:count]
