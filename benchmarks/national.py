@@ -208,10 +208,10 @@ def loads(cluster, options):
     cluster.pause(*dark)
     others = [cluster.processes[name].pid for name in nodes if name not in {*liars, *dark}]
     with stalling(others, lanes=2 * len(dark) - 1):
-        for count in sorted({1, options.services}):
-            services = services_of(options)[:count]
-            offer(cluster, heldout, f"faults, {count}", steady, services)
-            offer(cluster, heldout, f"burst, {count}", burst, services)
+        services = services_of(options)
+        for label, stages in ("faults", steady), ("burst", burst):
+            for count in sorted({1, len(services)}):
+                offer(cluster, heldout, f"{label}, {count}", stages, services[:count])
         offer(cluster, heldout, "checked", [(50, 3)], services, options.check)
     cluster.resume(*dark)
 
