@@ -246,7 +246,7 @@ A model that wrote none of them read each change to an existing test. It ran onl
 
 ## Values, vocabularies, checks and the shorter manual
 
-A model that wrote none of them read each change to an existing test from `fa3b6683` to `54aca2ed`, outside `tests/outside`, that has no verdict above.
+A model that wrote none of them read each change to an existing test from `fa3b6683` to `73f55a53`, outside `tests/outside`, that has no verdict above.
 It ran the tests that it changed. Nobody else has read those changes.
 
 | Test | Verdict | Why |
