@@ -5,14 +5,16 @@ It took each rule from the manual, and read the source only for layouts and to t
 
 **No run had a wrong set, an older epoch or a lost order.** There were 11 cores, where the check wants 14, on a machine that others kept busy. So most parts had 10 hospitals, a
 budget of 2 and 30 questions a second, with up to five clusters at once. The seed was always 11. A is `fa3b6683`, and B is A with the fix below.
-C is `f961d8a3`, D is about `7cdc43ba`, and E is `d42cc105`.
+C is `f961d8a3`, D is about `7cdc43ba`, E is `d42cc105`, and F is `2d7e54da`.
 
 ## The runs
 
 | Part | Code | Verdict |
 |---|---|---|
+| `open` | E | Passed, all 46 checks and their forgeries, on 17,576 questions and 32 epochs. The library got all 973 promised answers. |
+| `upgrade-open` | F | Passed, on 5,576 questions. The old library lost none. |
 | `upgrade-open` from `efee0b64`, with 20 hospitals at 100 a second | E | Passed, all 41 checks. **The old library got all of its 15,671 answers.** Callers who never tried a second hub lost 246 of 19,773. The old manual's programs, commands, CDS service and backup worked. |
-| `crossings`, `upgrading-orders` | E | Passed. |
+| `upgrade-lists`, `crossings`, `upgrading-orders` | E | Passed. |
 | `open`, with 40 hospitals at 300 a second | C | **Failed, and crashed after the load.** A bridge ended while the last episode took its backup, so the restore lost an epoch. Hubs then refused, as the manual says, and the script never calibrated. On the 262,768 questions before that, 30 checks found nothing. They saw one trace in eight, and no forgeries. The audit record and the replicas' agreement have no verdict. The library got all 9,427 promised answers. The load's p99 lag was 0.8 s, where 1 s fails, and hubs shed 1% of the questions. |
 | `open` | A | Four checks failed, which knew no bridges or readers. With those mended, all 44 of that time passed on the same record of 17,903 questions. |
 | `upgrade-open` | A | Four checks failed, likewise or for an outdated script. The old library got all 1,478 promised answers. |
@@ -24,9 +26,9 @@ C is `f961d8a3`, D is about `7cdc43ba`, and E is `d42cc105`.
 | `additions` | B, D | Two cases failed at first. A token in capitals is the same token, and the script had confirmed no whole run. It then passed on both. Two cases were added later, and passed alone on E. |
 | `edges`, `reporting`, `upgrading` | A, B | Two, one and one outdated cases failed on A. Mended, all passed on B. |
 | `meetings` | A, B | Two set-ups failed on A, for bridges. **On B, one confirmation got 422.** A further run, to trace that, passed. A script then showed the cause, which is open: a hub with the wrong secret answers, and those answers can't be confirmed. |
-| `full-disks` | A | **One window failed:** with all three hubs' disks full, 442 of 443 questions got `not_saved`. See below. The changed script was not run. |
+| `full-disks` | A, E | **One window failed:** with all three hubs' disks full, 442 of 443 questions got `not_saved`. See below. The changed script passed on E. |
 | `sharing` | B | **`new` failed a third time.** 27 of the light token's 450 answers lacked a node, where 5% may. All were answered, and its sets were no larger. |
-| `keeping` | D | **One check of 23 failed.** On two cores, nodes needed 563 ms, so one of two racing calibrations was refused. |
+| `keeping` | D, E | **One check of 23 failed on D.** On two cores, nodes needed 563 ms, so one of two racing calibrations was refused. It passed on E, with three cores. |
 | `outages` | D | Passed. |
 | `refused-lift`, `readiness`, `protocol-liars`, `stale-hubs`, `upgrading-orders` | A | Passed. |
 

@@ -1,6 +1,6 @@
 """Usage: additions.py [SEED [CASE...]]
 
-Single cases for what 0.7.0 added, on 7 hospitals and 3 replicas. Each has a control, in which the
+Single cases for what 0.7.0 added, on 7 hospitals and 3 replicas. Most have a control, in which the
 same probe must find the other outcome. Run it from the project's root. It exits with 1 if any has
 another outcome than the documents give.
 """
