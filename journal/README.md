@@ -28,6 +28,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Growing past the table](growth.md)
 - [Planes under a ramp](planes.md)
 - [250 nodes on one machine](national-run.md)
+- [The national target, checked](national-check.md)
 - [A muting's trial gives way](trials-give-way.md)
 - [Naming a whole stratum](brief-answers.md)
 - [The order within a set](order.md)
