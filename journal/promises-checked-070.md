@@ -45,7 +45,7 @@ The parts `chaos-*` and `general` were not run.
 | `suspension`, `crossings` and `additions` are new. | They aim where the new mechanisms meet. |
 | After an upgrade, a restore from the old backup must give the newest orders. | Nodes bring them back. It asks more. |
 
-These ask for less, and **have had no second reader**:
+These ask for less. [A second reader](test-reviews.md#the-outside-check-of-070-and-the-last-edits) has judged each:
 
 - The size bound is not held to bridged sets, and a node may name the levels that a bridge's earlier rule needs. The manual says the first.
 - A node's scores are compared only within one reader, and apart for a plug-in. The manual says that both read questions otherwise.

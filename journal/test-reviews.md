@@ -265,4 +265,36 @@ It ran the tests that it changed. Nobody else has read those changes.
 
 **Four new tests needed the same replies twice**, though a hub passes over a node that is 50 ms late at the tests' usual deadline. None was seen to fail.
 Those of marks, of a follow-up and of a program's trace now have the longest deadline, which allows 1.5 s. The page's test of checks is given the client's answer.
-No assertion changed. `known_issues/test_wrong_secret.py` may skip itself and need not fail, so it shows its fault and guards nothing.
+No assertion changed. `known_issues/test_wrong_secret.py` could skip itself and did not have to fail, so it guarded nothing. It was replaced, as below.
+
+## The outside check of 0.7.0, and the last edits
+
+A model that wrote none of them judged [the seven changes that ask for less](promises-checked-070.md#what-the-check-now-asks) against both manuals and the changelog.
+It read the code of `efee0b64` too, but ran neither that nor the outside check.
+
+| Change | Verdict | Why |
+|---|---|---|
+| No size bound for bridged sets | A promise changed openly | P7 says so, and the changelog says that smaller sets come a minute later. A new check limits what a bridge adds. |
+| A bridge's levels | The check was outdated | A node still names only what some rule in use gives a vote. |
+| Scores compared within one reader | A promise changed openly | The changelog's step 6 and the manual give the two readers. Comparing within one is all that P1 needs. |
+| With a guide, what a bridge keeps comes last | A promise changed, and is now stated | It is step 7 of the rule, and the check still requires one exact order. |
+| No answers with every hub's disk full | The check was wrong | The old manual promised answers only "if other hubs' disks take its summaries", and the old code refused with no disk. It passed on 256 KiB of zeros that it had written ahead. Answers are still required with two disks of three full, and refusals must be documented ones. The manual now says it outright. |
+| A restore from a backup with the newest epoch | The check was outdated; **the changelog was silent** | Both manuals ask for a calibration after a lost epoch. But an epoch now comes by itself a minute after a change, so a backup from that minute is behind. Only the manual said so. The main run no longer meets that case under load. |
+| Bridges of 2 s in `meetings`, and 90 s for a pruning | As strict; **the changelog was silent** | The pruning must now succeed. Only the manual said that it waits. `meetings` no longer prunes during a bridge, which `edges` does. |
+| The old library's answers across a change of reader | A limit of the record | The library drops the replies that the check needs. Plain callers in the same run are still checked, and the skipped answers are counted. |
+
+The changelog now has both sentences. It also lacked a third: a hub with one disk used to answer if no hub could get two, and now refuses if too few nodes can store its record.
+
+| Test | Verdict | Why |
+|---|---|---|
+| The deadline of 60 s for marks, a follow-up and a trace | As strict | None is about time or faults, and no assertion changed. |
+| `page/test_open_epoch.py`, checks on the client's answer | As strict, of checks | Only the question's reply is given to the page. Its follow-ups still go to the hub. |
+| `end_to_end/test_manual.py` | Restored | The other blocks have the 30 s that they had. `node join` has 600 s, since it now indexes too. |
+| `hub/muting/test_live_muting.py` | Restored | Hubs' own muting is off, so only the operator's can shrink the sets. Any shrinking passes, and coverage must be 95%. |
+
+**`known_issues/test_wrong_secret.py` is now simulated, and must fail.** It showed the fault on seeds 0 to 3. An answer that the same hub gives with the right secret must
+first be confirmed. A refusal counts as a mend. The simulator's plug-in now passes on a known issue's fault. Nobody else has read these two changes.
+
+**The fix of [settings lost in a bridge](bugs/settings-lost-in-a-bridge.md) has a gap.** A restarted node learns a kept scorer's fingerprint only by opening it, and waits 3 s for that.
+If it takes longer, the node writes `in-use.toml` without it until it opens. If the settings were put back to the outgoing ones, the node drops it for good, and is missing when the bridge ends.
+No set is wrong. An `in-use.toml` that `efee0b64` wrote still opens, and its scorer serves.

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.known_issues.showing import Shown
 from tests.simulation import machine
 from tests.simulation.plants import PLANTS
 
@@ -64,6 +65,8 @@ def run_module(module, *arguments, **environment):
 
 def must_pass(test):
     status, output = run_module(INSIDE, test)
+    if f"{Shown.__module__}.{Shown.__name__}: " in output and "\nERROR " not in output:
+        raise Shown(output)  # a known issue's fault, and no other
     if status:
         pytest.fail(f"{output}\nTo repeat it: python -m {INSIDE} '{test}'", pytrace=False)
 
