@@ -295,6 +295,6 @@ The changelog now has both sentences. It also lacked a third: a hub with one dis
 **`known_issues/test_wrong_secret.py` is now simulated, and must fail.** It showed the fault on seeds 0 to 3. An answer that the same hub gives with the right secret must
 first be confirmed. A refusal counts as a mend. The simulator's plug-in now passes on a known issue's fault. Nobody else has read these two changes.
 
-**The fix of [settings lost in a bridge](bugs/settings-lost-in-a-bridge.md) has a gap.** A restarted node learns a kept scorer's fingerprint only by opening it, and waits 3 s for that.
-If it takes longer, the node writes `in-use.toml` without it until it opens. If the settings were put back to the outgoing ones, the node drops it for good, and is missing when the bridge ends.
-No set is wrong. An `in-use.toml` that `efee0b64` wrote still opens, and its scorer serves.
+**The fix of [settings lost in a bridge](bugs/settings-lost-in-a-bridge.md) had a gap.** A restarted node learns a kept scorer's fingerprint only by opening it, and waits 3 s for that.
+If it takes longer, the node wrote `in-use.toml` without it until it opened. If the settings were put back to the outgoing ones, the node dropped it for good, and was missing when the bridge ended.
+No set was wrong. The node now keeps such settings until they have opened. An `in-use.toml` that `efee0b64` wrote still opens, and its scorer serves.

@@ -136,6 +136,33 @@ def test_both_of_a_bridges_settings_serve_through_a_further_change(config):
     assert ScorerVersions(third).fingerprints == (second, served.fingerprints[-1])
 
 
+@pytest.mark.parametrize("change", [{}, {"min_patients": 2}], ids=["put back", "a third"])
+def test_a_bridges_settings_are_kept_while_they_are_slow_to_open(config, monkeypatch, change):
+    def slow(*arguments, **options):
+        may_open.wait(30)
+        return open_scorer(*arguments, **options)
+
+    (may_open := threading.Event()).set()
+    monkeypatch.setattr("tests.node.test_versions.slow", slow, raising=False)
+    old, new = (
+        replace(config, scorer=each)
+        for each in (PLUG_IN, ScorerConfig("tests.node.test_versions:slow"))
+    )
+    first, second = in_a_bridge(old, new)
+    may_open.clear()
+    monkeypatch.setattr(versions, "_AWAIT_ALL_S", 0)
+    served, record = ScorerVersions(replace(old, **change)), config.data_dir / "in-use.toml"
+    served.mark_in_use(first, fallback=second)
+    seen = []
+    watch(
+        served,
+        lambda: first in served.fingerprints,
+        lambda: seen.append(second in record.read_text()) or len(seen) == 50,
+        lambda: may_open.set() or not all(seen) or second in served.fingerprints,
+    )
+    assert all(seen)
+
+
 def test_stricter_privacy_stops_both_of_a_bridges_settings(config):
     both = in_a_bridge(config, replace(config, min_patients=4))
     assert not set(both) & set(ScorerVersions(replace(config, min_patients=6)).fingerprints)

@@ -222,8 +222,15 @@ class ScorerVersions:
         if twins := self._keys_of(use.fingerprint):
             use.settle([each.name for each in twins], with_excluded)
         if any(each.is_current for each in twins):
-            keys = [each for each in keys if each.is_current or each in self._keys_of(use.fallback)]
+            kept = self._keys_of(use.fallback) + self._awaited()
+            keys = [each for each in keys if each.is_current or each in kept]
         return [e for name in use.wanted(known, with_excluded) for e in keys if e.name == name]
+
+    def _awaited(self) -> list[_Key]:
+        """Earlier settings that have yet to open, and so may be the fallback's."""
+        if not self._use.fallback or self._keys_of(self._use.fallback):
+            return []
+        return [each for each in self._keys if not each.is_current and each not in self._versions]
 
     def _keys_of(self, fingerprint: str) -> list[_Key]:
         return [key for key, e in self._versions.items() if e.scorer.fingerprint == fingerprint]
@@ -285,7 +292,9 @@ class ScorerVersions:
         """Records the versions in use, and then deletes what is not wanted, or was half deleted."""
         used = [key for key in self._keys_of(self._use.fingerprint) if key.name == self._use.name]
         keys = used[-1:] + self._keys_of(self._use.fallback)[-1:]
-        if used and keys != self._recorded:
+        # The file that an earlier run wrote may be all that has the fallback's settings.
+        is_early = self._awaited() and in_use.fingerprint(self._config) == self._use.fingerprint
+        if used and keys != self._recorded and not is_early:
             self._recorded, (first, *others) = keys, (self._versions[key].named for key in keys)
             try:
                 await asyncio.to_thread(in_use.record, first, others)
