@@ -33,5 +33,5 @@ none of 810 sampled sets was wrong. A figure is from about 3,000 questions, or 1
 | **The calibration**, s | 17.4, 17.6, 17.9 | 16.7, 16.8, 17.4 | 45.0, 46.7, 46.1 | |
 
 These liars are honest until the calibration is over, and then hide the right answer. They poison no table and swell no set, so the sizes are
-not those of [the worst attack](../docs/results.md#sets-with-the-guide). The calibrations' times leave out the nodes' fitting and counting, whose results were
+not those of [the worst attack](../docs/results.md#set-sizes). The calibrations' times leave out the nodes' fitting and counting, whose results were
 on disk. With those, and with both releases calibrating at once on the one machine, 0.6.0 took 68 s and the guide 102 s.

@@ -2,7 +2,7 @@
 
 **Decision:** naive Bayes over findings, from one round of counts, in which any fifth of the tables has at most a fifth of each
 condition's weight. [The guide](shared-guide.md) says how hubs use it, and [the tables](tables.md) what a hospital sends.
-[Results](../docs/results.md#sets-with-the-guide) has the current figures. [Later work](smaller-sets.md) replaced the handicap, and found stronger poisons.
+[Results](../docs/results.md#set-sizes) has the current figures. [Later work](smaller-sets.md) replaced the handicap, and found stronger poisons.
 
 ## The problem
 

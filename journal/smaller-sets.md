@@ -1,7 +1,7 @@
 # Smaller sets, and who is missed
 
 **Decision:** the handicap goes, prevalence is a bounded mean, and small sets spend their room on conditions that few hospitals know.
-Tiny consortia also count their teaching cases' words. [Results](../docs/results.md#sets-with-the-guide) has the figures on fresh seeds.
+Tiny consortia also count their teaching cases' words. [Results](../docs/results.md#set-sizes) has the figures on fresh seeds.
 All tuning was on general seed 131, uneven seed 202 and the public sets, which have only one draw.
 
 On the fresh general seed, the model before this work gave 11.6 stalled and 16.0 attacked, and now gives 10.5 and 13.5. On the uneven one, 3.2 and 4.1 became 5.1 and 5.4.
@@ -116,3 +116,16 @@ Both still pay where there is no guide, which is the default, so both stay. The 
 With 250 tables of 2 million notes, a build passed 10 GB. It held three widened copies of each table's cells. They are now views of the spooled files, and are capped one table at a time.
 Each pool still keeps 8 bytes for a cell that it uses. Fourteen general tables gave the same model, byte for byte. Pooling 60 made-up tables of a million cells peaked at 0.6 GB, where it took 2.6.
 A build holds two pools and their dense rates at once, and has not been run again at full size.
+
+## On the final scorer
+
+Three more draws gave [the results' table](../docs/results.md#set-sizes). They corrected two earlier figures.
+
+**Two ways of calibrating are not the worst attack.** With `honest` and `zero`, the unguided rule's worst on general seed 606 was 25.8. With the ten ways that 0.5.0 was
+measured by, it is 40.6, under `relay` and `scapegoat`. So against 0.6.0's 46, on another draw, the new scorer gains about a tenth under attack, where two ways suggested nearly a half.
+With the guide the ten ways take 12.9 to 13.5, since only the floor feels them.
+
+**Chosen victims lose more than seed 404 showed:** 26 points on seed 606, and 21 at 400,000 notes, where common conditions also lose 12. More notes don't help, since the liars' share of the rows is the same.
+A floor of 90% in place of 80% took the attacked size from 13.0 to 15.6, and the unguided rule covers only 65% of the rare answers at that level while liars hide them. Its effect on victims was not measured.
+
+The first reading of values took seed 606 from 14.5 to 15.6 with no guide, and the paired run found it: [values](values.md).

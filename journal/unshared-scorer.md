@@ -87,7 +87,7 @@ That also draws their lots anew, after the rows above were measured. The next de
 
 ## On fresh seeds
 
-[The results](../docs/results.md#the-scorer-of-070) have the real rule's figures. The gain under attack is smaller there than by the proxy. The eight largest hospitals
+[The results](../docs/results.md#set-sizes) have the real rule's figures. The gain under attack is smaller there than by the proxy. The eight largest hospitals
 lie there, and the proxy was tuned on hospitals that were larger than the rest. Those runs, and the snoopers', came before the change for small hospitals.
 
 A reply took 18.4 µs where it had taken 16.5 at 4,000 notes, and 27.7 for 30.1 at 8,000. With 5,000 conditions it took 85 for 82. Each is one run on busy cores.
