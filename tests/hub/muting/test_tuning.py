@@ -162,9 +162,9 @@ def test_the_ramp_is_chosen_again_only_if_an_epoch_that_came_first_bears_on_it(m
     calibration, choices = Calibration(large_labelled().as_records()), []
     first, _ = tuned(outline, calibration, (), None, 1000)
 
-    def counted(draft, *rest):
+    def counted(draft, *rest, **named):
         choices.append(names(draft.muted))
-        return with_chosen_ramp(draft, *rest)
+        return with_chosen_ramp(draft, *rest, **named)
 
     for cause in "swelling", "operator":
         previous = replace(first, muted=Mutes().muting(MEMBERS[:1], cause, "", 0).muted)
