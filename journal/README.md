@@ -197,6 +197,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [What only more machines can answer](many-machines.md)
 - [The main job before the native links](main-job-at-57d1ed47.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The national target, checked](national-check.md)
 - [Each node at its own pace](own-pace.md)
 
 ## Testing and layout
