@@ -94,3 +94,23 @@ breaks it, whose test is in `tests/known_issues/`. *Not checked* means not from 
 | Broken | G2, G7 | `test_busy_cores.py`, `test_slow_restarts.py` |
 | Broken | L2, L6, L9, WK17 | `sharing`, `test_sudden_slowdown.py`, `test_crowded_door.py`, `test_eighth_of_a_core.py` |
 | Not checked | B10, B11, C16, C17, C18, C19, Z7, Z4, Z8, E6, E7, D3, M1, M5, M6, H2, H5, T15, T16, T17, F9, F10, F11, F12, F13, F14, F15, U7, K9, J2, J3, J5, J6, J7, J8, J9, V5, V6, V8, I5, I7, I8, I9, N2, N3, Q1, Q2, Q3, Q4, Q5, Q6, Q7, Q8, Q9, Q10, Q11, Q12, Q13, Q14, Q15, Q17, Q18, MS1, MS2, MS3, MS6, MS7, MS8, Y5, Y6, Y7, Y8, Y9, R4, Y10, Y12, Y13, Y14, Y15, Y16, Y20, CH1, CH3, CH5, CH6, PG1, PG2, PG3, PG4, PG5, L1, L5, L7, L8, L10, ST1, ST3, ST4, ST5, ST6, ST7, ST8, ST9, ST10, ST11, ST12, ST13, WK3, WK7, WK14, WK15, WK16, WK18, DR1, DR2, DR5, DR8, DR12, DR13, DR14, DR15, DR16, DR20, DR21, DR22, DR23, DR24 | |
+
+## The repeat on 0eac3321
+
+The scripts ran unchanged, side by side, on fresh seeds. **Three of the four parts failed one check each.** None was run again, and nothing was mended.
+
+| Part | Seed, hospitals, rate | Checks that passed | The one that failed |
+|---|---|---|---|
+| `open`, with `LOAD_S=420` | 4101, 40, 100 | 45 | `retries_keep_the_earlier_set`, for 1 of 8,851 pairs |
+| `open` | 4102, 10, 30 | 45 | `bridges_add_only_their_rules`, for 60 of 497 sets |
+| `upgrade-open` | 4103, 10, 50 | 40 | `operators_get_the_documented_outcome`, for one `explain` |
+| `guide` | 4103, 10, 50 | All | |
+
+- **The retry.** A set of epoch 19 lacked one candidate of epoch 17's honest set. Epochs 17 and 18 have the same rule, 19 bridges 18, and the same set passed for 18.
+  With no trace for 17, `in_epoch` takes the first one that has the same scorers, which may hold other replies. So the check is the likelier fault, but that is not shown.
+- **The bridges.** Those sets were larger than their rules allow, by up to 371 candidates, in epochs from 16 to 23. Changes came faster there than bridges end, with up to five rules in use.
+  That costs no coverage. The manual lets a sixth rule fill the sets, and the check has no such case. Whether that explains them is not shown.
+- **`explain`.** Once all was upgraded, the old command asked a new hub about a new answer of epoch 4, with two nodes muted and one missing. The hub itself reported that
+  the set that it computed again differed from the recorded one. That is a fault of the product, in the answer or in `explain`. The checks of other answers' sets found nothing. It has no test yet.
+
+Thirty fresh seeds of the simulator passed: 701 to 712, and 1701 to 1718.
