@@ -9,14 +9,16 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
+from pyarrow import parquet
 
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.audit import archiving
+from concordance.hub.audit.blocks import DAY_S, Packer
 from concordance.hub.config import AuditConfig, Bucket
 from concordance.lab.cluster.ports import claim_port
 from tests.clusters import eventually
-from tests.hub.test_audit_summaries import days_later, story
+from tests.hub.test_audit_summaries import CATALOGUE, NOW_S, days_later, story
 from tests.hub.test_segments import files_of, filled, seal, small_segments, with_history
 
 __all__ = ["small_segments"]
@@ -24,6 +26,17 @@ __all__ = ["small_segments"]
 
 def contents(folder):
     return {str(path.relative_to(folder)): path.read_bytes() for path in files_of(folder)}
+
+
+def marked(folder):
+    folder.mkdir(exist_ok=True)
+    (folder / archiving.MARK).touch()
+    return folder
+
+
+def answers_in(folder):
+    tables = map(parquet.read_table, files_of(folder))
+    return {each for table in tables for each in table["answer_id"].to_pylist()}
 
 
 async def archive_to(folder, *hubs):
@@ -34,14 +47,16 @@ async def archive_to(folder, *hubs):
 
 @story()
 async def test_replicas_share_a_folder_that_keeps_what_they_delete(a, b, c):
-    (folder := a.folder.with_name("archive")).mkdir()
+    folder = marked(a.folder.with_name("archive"))
     await archive_to(folder, a, b)
-    await with_history(a, b, c)
-    await asyncio.sleep(60)
+    given = await with_history(a, b, c)
+    with days_later(1):
+        await asyncio.sleep(800)
     held = contents(a.folder / "audit/segments")
     with days_later(91):
         await asyncio.sleep(70)
     assert (contents(folder), files_of(a.folder), a.audit.alert) == (held, [], None)
+    assert answers_in(folder) == given
 
 
 @story(1)
@@ -49,16 +64,66 @@ async def test_a_folder_that_is_not_there_raises_the_alert_until_it_is(hub):
     await archive_to(folder := hub.folder.with_name("archive"), hub)
     await with_history(hub)
     await asyncio.sleep(60)
-    assert hub.audit.alert == f"cannot archive summaries: {folder} is not a folder"
-    folder.mkdir()
+    assert f"cannot archive summaries: {folder / archiving.MARK} is missing" in hub.audit.alert
+    marked(folder)
     await asyncio.sleep(60)
     assert (contents(folder), hub.audit.alert) == (contents(hub.folder / "audit/segments"), None)
+
+
+@story()
+async def test_days_that_grew_old_while_the_archiving_replica_was_away_reach_the_archive(a, b, c):
+    await archive_to(folder := marked(a.folder.with_name("archive")), c)
+    await asyncio.sleep(3)
+    await c.kill()
+    given = await with_history(a, b)
+    with days_later(100):
+        c.start()
+        await asyncio.sleep(30)
+        assert await a.held() == given and "no summaries expire" in a.audit.alert
+        await asyncio.sleep(800)
+        assert answers_in(folder) == given
+        assert [(await hub.held(), hub.audit.alert) for hub in (a, b, c)] == [(set(), None)] * 3
+
+
+@story(2)
+async def test_an_empty_mount_point_gets_nothing_and_no_hub_deletes_what_waits_for_it(a, b):
+    (folder := a.folder.with_name("archive")).mkdir()
+    await archive_to(folder, a)
+    given = await with_history(a, b)
+    assert "mount the archive" in a.audit.alert
+    with days_later(91):
+        await asyncio.sleep(800)
+        assert (await a.held(), await b.held(), files_of(folder)) == (given, given, [])
+        marked(folder)
+        await asyncio.sleep(70)
+        assert (await a.held(), await b.held(), answers_in(folder)) == (set(), set(), given)
+
+
+@story(1)
+async def test_a_segment_that_has_left_the_archive_is_copied_again_before_it_expires(hub):
+    await archive_to(folder := marked(hub.folder.with_name("archive")), hub)
+    given = await with_history(hub)
+    await asyncio.sleep(60)
+    files_of(folder)[0].unlink()
+    with days_later(91):
+        await asyncio.sleep(800)
+        assert (await hub.held(), answers_in(folder)) == (set(), given)
+
+
+@story(1)
+async def test_a_volume_that_was_cut_off_after_its_names_holds_up_no_expiry(hub):
+    await archive_to(marked(hub.folder.with_name("archive")), hub)
+    hub.audit.summaries.add(Packer().pack(NOW_S // DAY_S, CATALOGUE.encoded, []))
+    assert hub.audit.summaries.days
+    with days_later(91):
+        await asyncio.sleep(5)
+        assert (hub.audit.summaries.days, hub.audit.alert) == (set(), None)
 
 
 @story(1)
 async def test_a_damaged_segment_is_not_archived_and_holds_up_no_other(hub):
     await with_history(hub)
-    (folder := hub.folder.with_name("archive")).mkdir()
+    folder = marked(hub.folder.with_name("archive"))
     (path := files_of(hub.folder)[0]).write_bytes(path.read_bytes()[::-1])
     await archive_to(folder, hub)
     await asyncio.sleep(65)
@@ -68,7 +133,7 @@ async def test_a_damaged_segment_is_not_archived_and_holds_up_no_other(hub):
 
 @story(1)
 async def test_a_quiet_hub_that_cannot_seal_says_so_if_it_has_an_archive(hub):
-    (folder := hub.folder.with_name("archive")).mkdir()
+    folder = marked(hub.folder.with_name("archive"))
     with mock.patch("concordance.hub.audit.exchange.find_spec", return_value=None):
         await archive_to(folder, hub)
     hub.answer()
@@ -80,7 +145,7 @@ async def test_a_quiet_hub_that_cannot_seal_says_so_if_it_has_an_archive(hub):
 
 def test_a_segment_that_was_cut_short_in_a_folder_is_copied_again(tmp_path):
     held = seal(filled(tmp_path)).segments
-    (folder := tmp_path / "archive").mkdir()
+    folder = marked(tmp_path / "archive")
     archiving._copy(held.folder, folder, held)
     files_of(folder)[0].write_bytes(b"PAR1")
     archiving._copy(held.folder, folder, held)
@@ -150,7 +215,7 @@ def test_a_real_store_gets_every_segment_whole_and_refuses_a_wrong_key(tmp_path,
     segments = seal(filled(tmp_path / "audit"), is_over=True).segments
 
     async def one_pass(settings):
-        archiver = archiving.Archiver(segments, settings)
+        archiver = archiving.Archiver(segments, settings, 90)
         with mock.patch.object(archiving, "_EVERY_S", 0.1):
             running = asyncio.create_task(archiver.run())
             while not (archiver.problem or archiver._archived == set(segments) or running.done()):

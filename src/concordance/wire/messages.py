@@ -403,6 +403,11 @@ class AuditHeld(Message, tag=24):
     reads_segments: bool = False
     segments: list[str] = []  # the names of some that the receiver lacks
     is_restoring: bool = False  # so it will soon have older ones
+    # See hub/audit/retention.py.
+    paced_day: int = 0
+    oldest_day: int = 0  # of which it holds anything
+    unarchived_day: int | None = None  # the first of which it holds more than some archive may
+    archives: list[dict[int, list[tuple[int, int]]]] = []  # the old blocks in each of its own
 
 
 class AuditBlock(Struct, frozen=True, array_like=True, gc=False):

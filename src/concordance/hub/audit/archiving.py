@@ -2,22 +2,25 @@
 
 The archive is a folder or an S3-compatible store, laid out like the hub's own folder of segments.
 Replicas mostly make the same files, so several may share one archive. A child process does the
-copying, so an archive that hangs holds up nothing else.
+copying, so an archive that hangs holds up only the deleting of summaries: see retention.py.
 """
 
 import asyncio
 import logging
 import os
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
-from concordance.hub.audit.segments import Segment, Segments
+from concordance.hub.audit.blocks import DAY_S, day_of
+from concordance.hub.audit.segments import Archived, Segment, Segments
 from concordance.hub.config import Bucket
 from concordance.hub.worker import Worker
 
 log = logging.getLogger(__name__)
 
+MARK = ".concordance-archive"  # the operator makes it, so an empty mount point has none
 _EVERY_S = 60.0
 _AT_ONCE, _LIMIT_S = 16, 900.0  # segments in one call, and its time: 0.2 MB a second
 _REQUEST_S = 60.0
@@ -25,11 +28,12 @@ _NICENESS = 10
 
 
 class Archiver:
-    """Each run of the hub looks for every segment in the archive once."""
+    """Looks for each segment in the archive once in a run, and again while it is due to expire."""
 
-    def __init__(self, segments: Segments, archive: Path | Bucket) -> None:
+    def __init__(self, segments: Segments, archive: Path | Bucket, keep_days: int) -> None:
         self.problem: str | None = None
-        self._segments, self._archive = segments, archive
+        self.holds: Archived = {}  # of the days that may expire by tomorrow, even if gone from here
+        self._segments, self._archive, self._keep_days = segments, archive, keep_days
         self._archived: set[Segment] = set()
 
     async def run(self) -> None:
@@ -37,29 +41,44 @@ class Archiver:
         while True:
             await asyncio.sleep(_EVERY_S)
             worker, cause = Worker(_NICENESS), None
+            last_day = int(time.time()) // DAY_S - self._keep_days
+            self._archived -= {each for each in self._segments if day_of(each.volume) <= last_day}
             try:
                 cause = await self._copy_new(worker)
             except TimeoutError:
                 cause = "it does not respond"
-            except (ConcordanceError, OSError, EOFError, ValueError) as error:
+            except ConcordanceError as error:
+                cause = str(error)
+                self._archived.clear()  # another may take its place
+            except (OSError, EOFError, ValueError) as error:
                 cause = str(error)
             finally:
                 await worker.aclose()
+            self.holds = _runs_of(e for e in self._archived if day_of(e.volume) <= last_day)
             if cause and not self.problem:
                 log.error("cannot archive summaries: %s", cause)
             self.problem = cause and f"cannot archive summaries: {cause}"
 
     async def _copy_new(self, worker: Worker) -> str | None:
-        """The oldest go first, since they are the next to be deleted here."""
-        self._archived.intersection_update(self._segments)
+        """The oldest go first, since they are the next to expire. With none, it is still opened."""
         new, cause = sorted(set(self._segments) - self._archived), None
-        for first in range(0, len(new), _AT_ONCE):
+        for first in range(0, len(new) or 1, _AT_ONCE):
             some = new[first : first + _AT_ONCE]
             async with asyncio.timeout(_LIMIT_S):
                 unread = await worker.run(_copy, self._segments.folder, self._archive, some)
             self._archived.update(set(some) - unread.keys())
             cause = cause or next(iter(unread.values()), None)
         return cause
+
+
+def _runs_of(segments: Iterable[Segment]) -> Archived:
+    runs: Archived = {}
+    for volume, first, end, *_ in sorted(segments):
+        if (same := runs.setdefault(volume, [])) and first <= same[-1][1]:
+            same[-1] = same[-1][0], max(same[-1][1], end)
+        else:
+            same.append((first, end))
+    return runs
 
 
 def _copy(folder: Path, archive: Path | Bucket, segments: Iterable[Segment]) -> dict[Segment, str]:
@@ -78,12 +97,21 @@ def _copy(folder: Path, archive: Path | Bucket, segments: Iterable[Segment]) -> 
 
 class _Folder(Segments):
     def __init__(self, folder: Path) -> None:
-        if not folder.is_dir():  # or a share that is not mounted would fill this disk
-            raise ConcordanceError(f"{folder} is not a folder")
         super().__init__(folder)
+        self._check_mark()
 
     def has(self, segment: Segment) -> bool:
         return self.has_file(segment)
+
+    def write(self, segment: Segment, data: bytes) -> None:
+        super().write(segment, data)
+        self._check_mark()  # its share may have gone meanwhile
+
+    def _check_mark(self) -> None:
+        if not (mark := self.folder / MARK).exists():
+            raise ConcordanceError(
+                f"{mark} is missing; mount the archive, or make that file if this is the archive"
+            )
 
 
 class _Store:

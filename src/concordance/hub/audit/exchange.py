@@ -19,7 +19,7 @@ that it packed, and it is never counted as having another's.
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from importlib.util import find_spec
 from itertools import islice
@@ -27,11 +27,13 @@ from typing import NamedTuple
 
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
+from concordance.hub.audit.archiving import Archiver
 from concordance.hub.audit.blocks import day_of
 from concordance.hub.audit.fetching import Fetcher
 from concordance.hub.audit.retention import Retention
 from concordance.hub.audit.segments import Segment
 from concordance.hub.audit.store import Counts, SummaryStore
+from concordance.hub.config import AuditConfig
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.waiting import Changes
 from concordance.wire.channel import Channel
@@ -74,12 +76,14 @@ class _Link:
 class SummaryExchange:
     """Copies summaries between replicas, and deletes old ones."""
 
-    def __init__(self, store: SummaryStore, peers: Peers, keep_days: int) -> None:
+    def __init__(
+        self, store: SummaryStore, peers: Peers, config: AuditConfig, archivers: Sequence[Archiver]
+    ) -> None:
         self.changes = Changes()
         self._store = store
         self._peers = peers
         self._told: dict[str, AuditHeld] = {}  # each hub's last report, on any link
-        self.retention = Retention(store.path.parent, peers, keep_days, self._told)
+        self.retention = Retention(store, peers, config, archivers, self._told)
         self._links: dict[str, _Link] = {}
         self._round = 0
         self._recovered: set[str] = set()  # the hubs that this run has once been level with
@@ -206,9 +210,9 @@ class SummaryExchange:
     async def _expire(self) -> None:
         while True:
             await asyncio.sleep(1)
-            await self._try("expire", disk.write(self._store.expire, self.retention.first_day()))
+            await self._try("expire", self.retention.expire())
+            await self.retention.keep_pace()
             await self.retention.save_date()
-            await self.retention.keep_pace(self._store.days)
 
     def _of_replicas(self) -> dict[str, AuditHeld]:
         return {name: self._told[name] for name in self._peers.names if name in self._told}
@@ -289,6 +293,10 @@ class SummaryExchange:
             reads_segments=self._reads_segments,
             segments=self._segments_for(link),
             is_restoring=self._store.segments.is_restoring,
+            paced_day=self.retention.paced_day,
+            oldest_day=min(self._store.days, default=self.retention.own_day()),
+            unarchived_day=self._store.unarchived_day,
+            archives=self.retention.archived_from(link.theirs.oldest_day if link.theirs else 0),
         )
         link.channel.send(held)
 

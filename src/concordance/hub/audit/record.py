@@ -67,9 +67,11 @@ class Audit:
     ) -> None:
         """`data_dir` holds the epochs, for which the record leaves room."""
         self.summaries = SummaryStore(config.folder, data_dir)
-        self.exchange = SummaryExchange(self.summaries, peers, config.keep_days)
+        archives = [each for each in (config.archive_folder, config.archive_bucket) if each]
+        self._archivers = [Archiver(self.summaries.segments, e, config.keep_days) for e in archives]
+        self.exchange = SummaryExchange(self.summaries, peers, config, self._archivers)
         retention = self.exchange.retention
-        self.entries = Entries(config, data_dir, retention.first_day, retention.counted_day)
+        self.entries = Entries(config, data_dir, retention.due_day, retention.counted_day)
         self.forecast = Forecast(self.entries.room_bytes)
         self._journal = Journal(config.folder, data_dir, self.exchange.retention.today)
         parts = self._journal, self.entries, self.summaries, self.exchange, Draws(confirmations)
@@ -77,9 +79,7 @@ class Audit:
         self.disks = TwoDisks(*parts, seals, peers, links, epochs)
         self.collector = Collector(seals, self.disks, self.exchange.retention, links, epochs)
         self.refills = Refills(config.folder, links, epochs)
-        archives = config.archive_folder, config.archive_bucket
         self._sealer = Sealer(self.summaries, self.exchange, data_dir, has_archive=any(archives))
-        self._archivers = [Archiver(self.summaries.segments, each) for each in archives if each]
         self._indexer = self.disks.indexer
         self._keyed = hmac.new(hmac.digest(secret, b"audit", "sha256"), digestmod="sha256")
         self._peers = peers
@@ -97,7 +97,8 @@ class Audit:
         )
         own = self._indexer.error, self._journal.problem, self.entries.problem
         later = self._sealer.problem, *(each.problem for each in self._archivers)
-        problems = refusing, *own, self.lag, self.exchange.problem, *later
+        overdue = self.exchange.retention.problem
+        problems = refusing, *own, self.lag, self.exchange.problem, *later, overdue
         return "; ".join(dict.fromkeys(map(str, filter(None, problems)))) or None
 
     def hash_question(self, question: str) -> str:

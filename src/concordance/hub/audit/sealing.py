@@ -63,7 +63,7 @@ class Sealer:
         for volume, (_, grown_s) in sorted(self._grown.items(), reverse=True):
             if day_of(volume) < retention.first_day():
                 continue
-            is_over = day_of(volume) < retention.today() and now_s >= grown_s + _QUIET_S
+            is_over = day_of(volume) != retention.today() and now_s >= grown_s + _QUIET_S
             try:
                 while due := await asyncio.to_thread(store.due, volume, _SEGMENT_BYTES, is_over):
                     if unable := self._exchange.without_segments():

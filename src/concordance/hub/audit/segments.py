@@ -28,6 +28,8 @@ _NAME = re.compile(f"([0-9a-f]{{15}})-{_NUMBER * 6}([0-9a-f]{{8}})-([0-9a-f]{{8}
 _DELETED_AT_ONCE = 8  # so that no write waits long
 _DAY = re.compile(r"\d{4}-\d\d-\d\d")
 
+Archived = dict[int, list[tuple[int, int]]]  # by volume: each run's first block, and its end
+
 
 class Segment(NamedTuple):
     """What a file's name says."""

@@ -11,7 +11,7 @@ import sqlite3
 import threading
 import zlib
 from bisect import bisect_left
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from functools import cache, partial
 from itertools import groupby
@@ -36,7 +36,7 @@ from concordance.hub.audit.blocks import (
     summaries_in,
 )
 from concordance.hub.audit.journal_file import blocks_from, journal_files
-from concordance.hub.audit.segments import FOLDER, Segment, Segments, end_of_run
+from concordance.hub.audit.segments import FOLDER, Archived, Segment, Segments, end_of_run
 from concordance.hub.ledger.sqlite_errors import damaged, failure
 from concordance.wire.api import AuditPage, AuditSummary, Candidate
 from concordance.wire.messages import AuditBlock
@@ -136,6 +136,7 @@ class SummaryStore:
         self.on_disk: Counts = {}  # known once the file is open
         self.tails: Mapping[int, range] = {}
         self.segments = Segments(folder / FOLDER)
+        self.unarchived_day: int | None = None  # the first with summaries that an archive may lack
         self._broken: frozenset[int] = frozenset()  # volumes with blocks beyond their counts
         # This hub's own blocks that its disk has yet to take. They are read like any others.
         self.unsaved: tuple[AuditBlock, ...] = ()
@@ -245,14 +246,21 @@ class SummaryStore:
             self.add_segment(segment, data)
             blocks = blocks[segment.end - segment.first :]
 
-    def expire(self, first_day: int) -> None:
-        """Notices segments that were moved, and deletes some of what is from before that day."""
+    def expire(self, first_day: int, archives: Sequence[Archived] = ()) -> None:
+        """Notices segments that were moved, and deletes some of what is from before that day.
+
+        It stops short of the `unarchived_day`.
+        """
         if self._writer is None:
             return
         with self._lock, self._on_failure("write to", self.segments.folder):
             changed = self.segments.look()
             if self._writer and changed:
                 self._trim(self._writer, changed)
+        volumes = sorted({*self.tails, *self.segments.by_volume} if archives else ())
+        lacking = (day_of(each) for each in volumes if not self._is_archived(each, archives))
+        self.unarchived_day = next(lacking, None)
+        first_day = min(first_day, self.unarchived_day or first_day)
         if old := [volume for volume in self.tails if day_of(volume) < first_day]:
             with self._writing() as database:
                 tail = self.tails.get(old[0], range(0))
@@ -490,6 +498,19 @@ class SummaryStore:
         with self._lock, self._on_failure("read", self.segments.folder):
             if self._writer is None:
                 self.segments.look(at_all=True)
+
+    def _is_archived(self, volume: int, archives: Sequence[Archived]) -> bool:
+        tail = self.tails.get(volume)
+        held = [(each.first, each.end) for each in self.segments.by_volume.get(volume, ())]
+        if tail:
+            with self._reading() as database:  # names alone are never sealed
+                (first,) = database.execute(_FIRST_SUMMARIES, [volume]).fetchone()
+            held += [] if first is None else [(first, tail.stop)]
+        return all(
+            end_of_run(archive.get(volume, ()), first) >= end
+            for archive in archives
+            for first, end in held
+        )
 
     def _is_before_tail(self, volume: int, number: int) -> bool:
         is_sealed = self.segments.end_from(volume, number) > number
