@@ -29,7 +29,7 @@ def back_up_hub(config: Config, file: NewFile) -> None:
     settings, store, summaries = _open(config)
     is_in_folder, file = file.is_dir(), new_file(file)
     interrupt_on_signals()  # so that the draft is deleted
-    is_only_replica = settings.is_replica and len(settings.consortium.hubs) == 1
+    is_only_replica = settings.is_replica and _replicas(settings) == 1
     ask_again = second_look(store, is_only_replica=is_only_replica)
     behind = why_behind(store, is_only_replica=is_only_replica)
     backup = back_up(store, file, summaries, behind, ask_again, is_in_folder=is_in_folder)
@@ -43,7 +43,7 @@ def restore_hub(config: Config, file: File) -> None:
     from concordance.hub.consensus.backup import restore
 
     settings, store, summaries = _open(config)
-    has_peers = settings.is_replica and len(settings.consortium.hubs) > 1
+    has_peers = settings.is_replica and _replicas(settings) > 1
 
     def on_ready() -> None:
         if summaries and (summaries.segments.folder / RESTORING).exists():
@@ -63,6 +63,13 @@ def _report(verb: str, backup: "Backup", end: str) -> None:
     rest = f"{backup.orders:,} standing orders and {backup.answers:,} answers' summaries"
     epochs = f"the epochs up to {backup.epoch}" if backup.epoch else "no epochs"
     say(f"{verb} {epochs}, {rest}{end}")
+
+
+def _replicas(settings: "HubConfig") -> int:
+    from concordance.wire.addresses import AddressBook
+
+    book = AddressBook(settings.consortium, settings.tls.authority, settings.data_dir)
+    return len(book.consortium.hubs)
 
 
 def _open(config: Path) -> "tuple[HubConfig, Store, SummaryStore | None]":
