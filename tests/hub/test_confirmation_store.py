@@ -561,3 +561,22 @@ def test_replicas_take_back_a_confirmation_that_only_an_answering_only_hub_has(t
         assert not any(hub.files_hold(b"quokka") for hub in (*empty, extra))
 
     run(tmp_path, 0, story)
+
+
+@pytest.mark.parametrize(
+    "unstorable",
+    [
+        ("hub-0-1-00", Confirmation("ward", Candidate("x" * 1_001), False, None, False)),
+        ("hub-0-1-00", Confirmation("ward", Candidate("gout"), False, "x" * (1 << 20), False)),
+        ("x" * 50_000, GOUT),
+    ],
+    ids=["unreadable", "large", "long key"],
+)
+def test_what_no_hub_could_read_or_copy_is_refused_whichever_route_lets_it_by(tmp_path, unstorable):
+    async def story(a, b, c):
+        with pytest.raises(HubRefusal, match="nothing was changed"):
+            await a.confirm(*unstorable)
+        await a.confirm("hub-0-1-01")
+        assert [*a.store._entries.of("confirmed")] == ["hub-0-1-01"]
+
+    run(tmp_path, 0, story)

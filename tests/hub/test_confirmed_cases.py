@@ -19,6 +19,7 @@ from concordance.hub.muting.terms import Mutes
 from concordance.merge.rank import paid_rank
 from concordance.merge.votes import support_of
 from concordance.wire.api import Candidate
+from concordance.wire.catalogue import Catalogue, Condition
 from tests.hub.made_up_epochs import (
     BUDGET,
     CATALOGUE,
@@ -79,3 +80,17 @@ def test_a_record_of_format_4_opens_and_its_mutings_pay_for_the_unconfirmed():
     for muted in 0, 1:
         all_known = rank_in(replace(record, confirmed=None), 1_002, muted)
         assert rank_in(record, 1_000, muted) == all_known - 2
+
+
+def test_a_diagnosis_that_was_stored_as_a_lists_id_is_no_miss_and_as_a_number_no_case():
+    catalogue = Catalogue([Condition("flu", "7"), Condition("gout", "M10")])
+    plan = CalibrationPlan([], [], (), catalogue, 0, [])
+
+    def period_of(name):
+        stored = (Confirmation("a", Candidate(name), False, f"toe {n}", False) for n in range(300))
+        sampled = [Drawn(0, each) for each in stored]
+        return joined(plan, ConfirmedCases(0, 1, True), sampled, None, Indexed(), 0)[1]
+
+    found = [period_of(name) for name in ("gout", "M10", "7")]
+    assert [each.arrive_regardless for each in found] == [True, False, False]
+    assert [(each.cases, each.unconfirmed) for each in found] == [(300, 0), (300, 0), (0, 300)]

@@ -8,7 +8,8 @@ import msgspec
 import pytest
 
 from concordance.hub.cases.indexed import Indexed
-from concordance.hub.ledger.confirmations import Draw, Sample
+from concordance.hub.ledger.confirmations import Sample
+from concordance.hub.ledger.gate import Draw
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.node.links import HubLinks
 from concordance.wire.api import LAST_MS

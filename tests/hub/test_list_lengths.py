@@ -36,7 +36,7 @@ def test_p1_a_few_long_lists_do_not_license_long_lists():
         names = [f"name {n}" for n in range(length, 0, -1)]
         choices, lack = taken(epoch, names)
         assert choices.asked == sorted(names[:50])
-        assert [each.text for each in choices.unweighed] == sorted(names[50:])
+        assert [each.text for each in choices.unweighed] == sorted(names[50:] * (length <= 55))
         assert lack is None if length <= 55 else "too few lists longer than 50" in lack
 
 

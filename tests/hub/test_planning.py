@@ -14,7 +14,8 @@ from concordance.epoch.record import ScoredQuestion
 from concordance.hub.calibration.planning import Planner
 from concordance.hub.cases.confirmed_cases import from_files
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.ledger.confirmations import Draw, Sample
+from concordance.hub.ledger.confirmations import Sample
+from concordance.hub.ledger.gate import Draw
 from concordance.hub.ledger.standing import StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import CalibrationRequest, ConfirmedRequest

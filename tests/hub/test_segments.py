@@ -192,6 +192,29 @@ def test_the_sample_of_segments_opens(tmp_path):
     ]
 
 
+def test_the_ids_of_a_callers_list_outlast_sealing_and_their_sample_opens(tmp_path):
+    summaries = [summary_of(entry_at(at, candidates=["a", "b"], kept=[1, 0]), []) for at in (1, 2)]
+    summaries[0].ids = ["K2", None]
+    (made := SummaryStore(tmp_path / "a", tmp_path)).add(Packer().pack(0, b"", summaries))
+    sample = SummaryStore(shutil.copytree(SAMPLES / "segments-2", tmp_path / "b"), tmp_path)
+    sample.add()
+    for store in seal(made, is_over=True), sample:
+        assert not store.tails
+        assert [each.answers for each in listed(store)] == [
+            [Candidate("b", "K2"), Candidate("a")],
+            [Candidate("b"), Candidate("a")],
+        ]
+
+
+def test_a_page_of_long_texts_is_cut_by_its_bytes(tmp_path):
+    texts = [f"{at}".ljust(1_000, "x") for at in range(500)]
+    entries = (entry_at(at, candidates=texts, kept=range(500)) for at in range(1, 60))
+    (store := SummaryStore(tmp_path, tmp_path)).add(
+        Packer().pack(0, b"", [summary_of(each, []) for each in entries])
+    )
+    assert len(store.search(0, LAST_MS).answers) < 30 and len(listed(store)) == 59
+
+
 async def with_history(hub, *others, seconds=60):
     """After it, no journal has the answers, and most are in segments."""
     given = set().union(*(hub.answer(2, NOW_S + second) for second in range(seconds)))

@@ -36,6 +36,15 @@ def labelled(*answers):
     return [LabelledQuestion(f"case {n}", answer) for n, answer in enumerate(answers)]
 
 
+def test_no_addition_takes_the_cases_past_what_one_file_holds(monkeypatch):
+    stored = after(None, questions=patients("man"))
+    monkeypatch.setattr("concordance.hub.cases.plan.MAX_CALIBRATION_QUESTIONS", len(stored.cutoff))
+    with pytest.raises(HubRefusal, match="add fewer"):
+        after(stored, questions=patients("woman")[:1], add=True)
+    monkeypatch.setattr("concordance.hub.cases.plan.MAX_CALIBRATION_QUESTIONS", 1)
+    assert len(after(stored).cutoff) == len(stored.cutoff)  # what is stored can still be scored
+
+
 def test_an_export_reads_back_whole_even_where_patients_look_like_copies(tmp_path):
     twins = [
         LabelledQuestion("a cough and a fever since Monday", "a", [*"ab"], None, n) for n in (1, 2)

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import force_setattr, replace
 
 from concordance.reading.findings import Finding as Finding
-from concordance.reading.findings import as_question
+from concordance.reading.findings import as_question, findings_given
 from concordance.reading.phenopackets import Phenopacket, with_packet
 from concordance.reading.vocabulary_terms import MOST_TERMS
 from concordance.reading.vocabulary_terms import Term as Term
@@ -18,7 +18,9 @@ from concordance.wire.cohorts import Cohort
 MAX_QUESTION_CHARACTERS = 20_000
 MAX_CANDIDATES = 1_000
 MAX_CANDIDATE_CHARACTERS = 1_000
+MAX_CODE_CHARACTERS = 255  # and of a unit, as in a `Finding`
 MAX_LEARNED = 100
+MAX_MEMBERS = 1_024
 MAX_REQUEST_BYTES = 1 << 20
 MAX_CALIBRATION_QUESTIONS = 50_000
 MAX_CALIBRATION_BYTES = 256 << 20
@@ -128,6 +130,8 @@ class _Answers(_Asks):
     def __post_init__(self: Any) -> None:
         if self.phenopacket and not self.answer:
             self.answer = self.phenopacket.answer()
+            if len(self.answer) > MAX_CANDIDATE_CHARACTERS:
+                raise ValueError(f"the diagnosis has over {MAX_CANDIDATE_CHARACTERS:,} characters")
         super().__post_init__()
         if not self.answer:
             raise ValueError("Object missing required field `answer`")
@@ -180,6 +184,14 @@ class AskRequest(_Asks, forbid_unknown_fields=True, omit_defaults=True):
     # In place of `question`, or beside it. Only plug-ins then read the question.
     findings: Findings | None = None
     phenopacket: Phenopacket | None = None  # it stands for its findings
+
+    def __post_init__(self) -> None:
+        """Its findings come back in the answer, however they were given."""
+        super().__post_init__()
+        if max(map(len, self.question.split("\n"))) > MAX_CODE_CHARACTERS:
+            for each in findings_given(self.question):
+                if max(len(each.code or ""), len(each.unit or "")) > MAX_CODE_CHARACTERS:
+                    raise ValueError(f"a code or a unit has over {MAX_CODE_CHARACTERS} characters")
 
 
 def _always_sent_false() -> bool:
@@ -511,7 +523,7 @@ class CalibrationRequest(Struct, forbid_unknown_fields=True, omit_defaults=True)
     # Removed members that the operator vouches will never run again. It lets a change of members
     # take effect with under 2A + 1 of the previous ones left. Off because P4 then rests on that
     # word, or on the hubs' disks. Turn it on if `member retire` asks. See journal/gone-for-good.md.
-    written_off: list[Name] = []
+    written_off: Annotated[list[Name], Meta(max_length=MAX_MEMBERS)] = []
     # Alone: scores nothing, and serves that epoch's calibration again. 0 is the one before this.
     back_to: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     # The findings by which cases and questions are read. None: the stored ones. Empty: none.
@@ -895,7 +907,7 @@ class AuditEntry(Struct):
         return service_of(self.answer_id)
 
 
-_ANSWER_ID = re.compile(r".+-([0-9a-f]{1,12})-[0-9a-f]+")
+_ANSWER_ID = re.compile(r".{1,128}-([0-9a-f]{1,12})-[0-9a-f]{1,32}")
 
 
 def time_of_answer(answer_id: str) -> int:

@@ -13,6 +13,7 @@ from concordance.hub.answering.candidates import (
     Choices,
     Suggestions,
     UnknownCondition,
+    served_from,
 )
 from concordance.hub.answering.deciding import Concluded, Concluding, Examined, Examining, answer_in
 from concordance.hub.answering.helpers import Helpers
@@ -41,6 +42,7 @@ from concordance.wire.api import (
 
 UNPROVEN = "too few nodes have heard from a majority of hubs to prove this epoch current"
 _MAX_ATTEMPTS = 3
+_BYTES_A_REQUEST = 4 << 10  # of a summary, so that a token's rate also bounds what it has stored
 _NO_SET = Concluded(b"", 0, [], Raw(msgpack.encode([])), 0, None, [])
 
 Observer = Callable[[PreparedEpoch, Asked, Outcome], None]
@@ -179,6 +181,10 @@ class Answerer:
         answer_id = new_answer_id(self._name, question.token_hash, question.service, time_ms)
         question.answer_id = answer_id
         if self._audit is not None and not question.is_rehearsal:
+            served = []
+            if outcome and choices.asked and question.request.candidates:
+                served = served_from(choices, concluded.kept)
+                question.surcharge = len(msgpack.encode(served)) // _BYTES_A_REQUEST
             self._audit.add(
                 AuditEntry(
                     answer_id,
@@ -201,6 +207,7 @@ class Answerer:
                 ),
                 concluded.not_excluded.copy(),  # or it would keep a helper's whole report
                 epoch.calibration.catalogue,
+                served,
             )
 
     def _observe(

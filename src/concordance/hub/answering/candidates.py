@@ -86,6 +86,13 @@ def describe_kept(
     ]
 
 
+def served_from(choices: Choices, kept: Sequence[int]) -> list[Candidate]:
+    """The set from a caller's own list, with that caller's spellings and ids."""
+    if (named := choices.named) is None:
+        return [*(Candidate(choices.asked[at]) for at in kept), *choices.unweighed]
+    return [*(each for at in kept for each in named[at]), *choices.unweighed]
+
+
 def describe_not_excluded(
     epoch: PreparedEpoch, choices: Choices, not_excluded: Sequence[tuple[int, bool]]
 ) -> list[NotExcluded]:

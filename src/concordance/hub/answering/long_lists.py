@@ -50,9 +50,10 @@ def _cut(
     if not (most := _too_long_for(epoch, question, len(choices.asked))):
         return choices, lack_of_proof(epoch, question, choices.asked)
     weighed, unweighed = _parted(given, most)
-    own = choices_in(epoch, weighed)._replace(unnumbered=choices.unnumbered, unweighed=unweighed)
-    lack = lack_of_proof(epoch, question, own.asked)
-    return own, lack or _too_many(len(choices.asked), most)
+    too_many = _too_many(len(choices.asked), most)
+    kept = () if too_many else unweighed  # leads rule nothing out, so they need not repeat the rest
+    own = choices_in(epoch, weighed)._replace(unnumbered=choices.unnumbered, unweighed=kept)
+    return own, lack_of_proof(epoch, question, own.asked) or too_many
 
 
 def _cut_by_earlier(

@@ -25,3 +25,4 @@ class Question:
     answer_id: str = ""  # once it is on record
     is_unusual: bool = False
     listed: int = 0  # how many candidates its answer lists
+    surcharge: int = 0  # in requests, for as much of a long list as its summary must keep

@@ -12,7 +12,7 @@ import secrets
 import zlib
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate, groupby
+from itertools import accumulate, groupby, repeat
 from operator import sub
 from typing import cast
 
@@ -58,6 +58,7 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
     is_withdrawal: bool = False  # the answer was refused after all, so this cancels its summary
     unproven: bool = False
     entry: bytes = b""  # the encoded `AuditEntry`, which only the journal's frames carry
+    ids: list[str | None] | None = None  # of `answers`, if a caller's own list gave any
 
     def is_by(self, caller: str | None) -> bool:
         """Whether this is the name or the account that asked. None stands for anybody."""
@@ -66,10 +67,10 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
     def named(self, names: Sequence[Candidate]) -> AuditSummary:
         """The summary as the API gives it. `names` are its volume's."""
 
-        def conditions(stored: list[int | str]) -> list[Candidate]:
+        def conditions(stored: list[int | str], ids: list[str | None] | None) -> list[Candidate]:
             if names:
                 return [names[place] for place in accumulate(cast(list[int], stored))]
-            return [Candidate(cast(str, text)) for text in stored]
+            return list(map(Candidate, cast(list[str], stored), ids or repeat(None)))
 
         return AuditSummary(
             self.answer_id,
@@ -77,8 +78,8 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
             self.caller,
             self.epoch,
             self.question_hash.hex(),
-            conditions(self.answers),
-            None if self.not_excluded is None else conditions(self.not_excluded),
+            conditions(self.answers, self.ids),
+            None if self.not_excluded is None else conditions(self.not_excluded, None),
             unproven=self.unproven,
             service=service_of(self.answer_id),
         )

@@ -29,7 +29,7 @@ from concordance.hub.ledger.sqlite_errors import damaged
 from concordance.wire.api import Candidate
 from concordance.wire.messages import AuditBlock
 
-FORMAT = b"1"
+FORMAT, _WITH_IDS = b"1", b"2"  # the second has one more column, and only if some row needs it
 _FORMAT_KEY, _CONDITIONS_KEY, _GROUPS_KEY = b"concordance", b"conditions", b"row_groups"
 _GROUP_ROWS = 8_192
 _MOST_BYTES = 64 << 20  # of summaries before compression, and one block more
@@ -50,6 +50,7 @@ _SCHEMA = pa.schema(
         "not_excluded_texts": pa.list_(pa.string()),
     }
 )
+_IDS = pa.field("answer_ids", pa.list_(pa.string()))
 _SETTINGS = {
     "compression": "zstd",
     "use_dictionary": ["caller", "epoch", *(f"{e}.list.element" for e in _SCHEMA.names[-4:])],
@@ -98,18 +99,20 @@ def segment_of(blocks: Iterable[AuditBlock], names: list[Candidate]) -> tuple[Se
 
 def _file_of(rows: list[msgspec.Raw], names: list[Candidate]) -> tuple[bytes, int]:
     file, groups, answers = io.BytesIO(), [], 0
-    with pq.ParquetWriter(file, _SCHEMA, **_SETTINGS) as writer:
+    has_ids = not names and any(each.ids for each in map(_decode, rows))
+    schema, version = (_SCHEMA.append(_IDS), _WITH_IDS) if has_ids else (_SCHEMA, FORMAT)
+    with pq.ParquetWriter(file, schema, **_SETTINGS) as writer:
         end = 0
         for first in range(0, len(rows), _GROUP_ROWS):
             summaries = list(map(_decode, rows[first : first + _GROUP_ROWS]))
             answers += sum(-1 if each.is_withdrawal else 1 for each in summaries)
             columns = zip(*(_row_of(each, bool(names)) for each in summaries), strict=True)
-            writer.write_table(pa.table(list(columns), schema=_SCHEMA))
+            writer.write_table(pa.table(list(columns)[: len(schema)], schema=schema))
             start, end = end, file.tell()
             groups.append((start, end, crc32(file.getbuffer()[start:end])))
         encode = msgspec.json.encode
         writer.add_key_value_metadata(
-            {_FORMAT_KEY: FORMAT, _CONDITIONS_KEY: encode(names), _GROUPS_KEY: encode(groups)}
+            {_FORMAT_KEY: version, _CONDITIONS_KEY: encode(names), _GROUPS_KEY: encode(groups)}
         )
     assert end + len(_footer(file)) == file.tell(), "some bytes have no checksum"
     return file.getvalue(), answers
@@ -119,7 +122,7 @@ def _row_of(each: StoredSummary, has_names: bool) -> tuple[object, ...]:
     start = each.caller, each.time_ms, each.answer_id, each.epoch, each.question_hash
     marks, sets = (each.is_withdrawal, each.unproven), (each.answers, each.not_excluded)
     if not has_names:
-        return *start, *marks, None, None, *sets
+        return *start, *marks, None, None, *sets, each.ids
     places = (steps and list(accumulate(cast(list[int], steps))) for steps in sets)
     return *start, *marks, *places, None, None
 
@@ -128,9 +131,10 @@ def _summaries_of(rows: pa.Table) -> Iterator[StoredSummary]:
     for row in zip(*rows.to_pydict().values(), strict=True):
         caller, time_ms, answer_id, epoch, hashed, is_withdrawal, unproven, *sets = row
         steps = [places and list(map(sub, places, [0, *places])) for places in sets[:2]]
-        answers, not_excluded = sets[2:] if sets[0] is None else steps
+        answers, not_excluded = sets[2:4] if sets[0] is None else steps
         start = answer_id, time_ms, caller, epoch, hashed
-        yield StoredSummary(*start, answers, not_excluded, None, is_withdrawal, unproven)
+        marks, ids = (is_withdrawal, unproven), sets[4] if sets[4:] else None
+        yield StoredSummary(*start, answers, not_excluded, None, *marks, ids=ids)
 
 
 def _footer(file: BinaryIO) -> bytes:
@@ -145,7 +149,7 @@ def _metadata(file: BinaryIO, path: Path, segment: Segment) -> pq.FileMetaData:
     if crc32(footer := _footer(file)) != segment.footer_checksum:
         raise damaged(path, "its footer does not match the checksum in its name")
     metadata = pq.read_metadata(pa.BufferReader(footer))
-    if (version := metadata.metadata[_FORMAT_KEY]) != FORMAT:
+    if (version := metadata.metadata[_FORMAT_KEY]) not in (FORMAT, _WITH_IDS):
         raise DiskError(f"{path} has format {version.decode()}, not {FORMAT.decode()}")
     return metadata
 

@@ -42,7 +42,7 @@ from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.keeper import SHORT_WAIT_S
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage, AuditSummary
+from concordance.wire.api import UNCHANGED, AuditEntry, AuditPage, AuditSummary, Candidate
 from concordance.wire.catalogue import Catalogue
 
 _COPY_AT_STOP_S = 1.0
@@ -117,9 +117,12 @@ class Audit:
         entry: AuditEntry,
         not_excluded: Sequence[int] | msgspec.Raw,
         catalogue: Catalogue | None,
+        served: Sequence[Candidate] = (),
     ) -> None:
-        """Queues an answer's record without waiting."""
+        """Queues an answer's record without waiting. `served` is a set from a caller's list."""
         summary = summary_of(entry, not_excluded)
+        if any(each.id for each in served):
+            summary.answers, summary.ids = [e.text for e in served], [e.id for e in served]
         summary.entry = _encode(entry)
         self.disks.add((catalogue.encoded if catalogue else b"", summary))
 

@@ -46,6 +46,7 @@ FILE = "summaries.sqlite"
 SHARE_OF_ROOM = 0.25  # replies stop first, since they matter less
 _DELETED_AT_ONCE = 2_000  # blocks: a minute of a busy day's, and new ones never wait long
 _PAGE_ITEMS = 100_000  # summaries looked at, and conditions named
+_BYTES_A_NAME = 128
 _ITEMS_A_SEGMENT, _BYTES_AN_ITEM = 250, 512  # opened, and of a block that is passed over
 # Or a record that had filled its disk could never go on. Setting it is a write.
 _SHRINKING = "PRAGMA auto_vacuum = FULL"
@@ -351,6 +352,8 @@ class SummaryStore:
                 if summary.is_by(caller):
                     found.append(summary.named(names(volume)))
                     items += len(summary.answers) + len(summary.not_excluded or ())
+                    if not names(volume):  # a caller's own texts may be long
+                        items += len(msgspec.msgpack.encode(summary)) // _BYTES_A_NAME
         return AuditPage(found, None)
 
     def _find(

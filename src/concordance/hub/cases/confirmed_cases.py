@@ -51,7 +51,7 @@ from concordance.wire.api import (
     CalibrationRequest,
     account_of,
 )
-from concordance.wire.catalogue import fold
+from concordance.wire.catalogue import fold, is_row
 
 _MOST_TRIES_OF_SO_FEW = 8  # the next would have less of the risk than a choice of ramp has
 _MOST_CASES_TO_A_MISS = 300
@@ -116,7 +116,10 @@ def joined(
     # One that was confirmed before its draw reached the replica has no question.
     confirmed = [(time_ms, e.question, e) for time_ms, e, *_ in sampled if e and e.question]
     shown = (each.confirmation for each in sampled if not each.was_not_proven)
-    misses = sum(not each.covered for each in shown if each and each.question)
+    # A diagnosis with an id for its text is from a caller's own list, whose set may have held it.
+    # If that id is a small number, it may also have meant another condition there.
+    ids = {each.id for each in catalogue.conditions} - {*catalogue.texts}
+    misses = sum(not (e.covered or e.diagnosis.text in ids) for e in shown if e and e.question)
     is_newly_stated = period.arrive_regardless and not period.cases
     if follow_sets := is_newly_stated and misses < len(confirmed) // _MOST_CASES_TO_A_MISS:
         period = replace(period, arrive_regardless=False)
@@ -125,6 +128,7 @@ def joined(
         CalibrationQuestion(text, (), place, id_from(text, time_ms), _source(each.asker))
         for time_ms, text, each in clean
         if (place := edition.place_of(each.diagnosis.id, each.diagnosis.text)) is not None
+        and not (each.diagnosis.text in ids and is_row(each.diagnosis.text))
     ]
     answers = (catalogue.texts[each.answer] for each in known)
     if split := [each for each in answers if each in plan.split]:

@@ -42,7 +42,7 @@ from concordance.hub.refusal import HubRefusal, refuse_identifiers
 from concordance.merge.rank import fewest_questions
 from concordance.reading.identifiers import identifiers_in
 from concordance.reading.vocabulary import compiled, vocabulary_in
-from concordance.wire.api import CalibrationRequest
+from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
 
 COPIES = (
@@ -231,6 +231,7 @@ def questions_for(
     cases += apart_from(given_extra + kept_extra, cases, keeps_guesses=True)
     cases = _with_doubts_of_an_export(cases, given + given_extra, now)
     cases = choices.settled(cases)
+    _require_room(cases, given + given_extra)
     if not (adds or has_extra):
         cases = _doubting_old_extras(cases, before)
     beside: extras.Intakes = ()
@@ -298,6 +299,14 @@ def questions_for(
         leaving=frozenset(filter(is_detailed, leaving)),
         unknown_ids=frozenset(e.lasting_id or "" for e in rows) - {"", *(e.asked.id for e in now)},
     )
+
+
+def _require_room(cases: Sequence[Case], given: Sequence[Case]) -> None:
+    """No pool may grow past what a file holds, or its export could not be given again."""
+    held = Counter(each.pool for each in cases if each.is_held)
+    if (most := max((held[each.pool] for each in given), default=0)) > MAX_CALIBRATION_QUESTIONS:
+        detail = f"hubs would hold {most:,} cases, and the limit is {MAX_CALIBRATION_QUESTIONS:,}"
+        raise HubRefusal("invalid_request", f"{detail}; add fewer, or replace the stored ones")
 
 
 def _reworded(cases: Sequence[Case], stored: bytes) -> list[Case]:

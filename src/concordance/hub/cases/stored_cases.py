@@ -11,7 +11,7 @@ from concordance.hub.cases.case_list import list_of
 from concordance.hub.cases.identity import with_ids
 from concordance.hub.refusal import HubRefusal
 from concordance.reading.words import word_count
-from concordance.wire.api import LabelledQuestion, StoredCase
+from concordance.wire.api import MAX_CANDIDATE_CHARACTERS, LabelledQuestion, StoredCase
 from concordance.wire.catalogue import fold
 
 
@@ -32,6 +32,7 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
         is_lacking = stored.catalogue and asked.candidates
         if fold(answer) in former and not (is_lacking and former[fold(answer)] == text):
             answer = text
+        answer = answer[:MAX_CANDIDATE_CHARACTERS]  # a stored one may be longer, if it is lacking
         case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
         case.fewest_words = max(word_count(asked.question), 1) if each.is_drawn else 0
         case.lasting_id, case.given_by = asked.id, asked.source or None

@@ -86,6 +86,8 @@ class Asking:
         """Waits until its reply may leave, and says whether the question is sampled."""
         try:
             self._hub.tokens.check_again(caller)
+            if question.surcharge:
+                self._hub.tokens.charge(caller, question.surcharge)
         except HubRefusal:
             if self._hub.audit:
                 self._hub.audit.disks.withdraw_last()

@@ -38,6 +38,7 @@ class Reasoning:
             finally:
                 if hub.audit and taken.answer_id:
                     await hub.audit.written()
+                    hub.tokens.charge(caller, taken.surcharge)
 
         self._running[caller.name] += 1
         try:

@@ -16,13 +16,14 @@ from collections.abc import Mapping
 import msgspec
 
 from concordance.epoch.state import Entry
-from concordance.wire.messages import Order
+from concordance.wire.messages import MAX_HUB_FRAME_BYTES, Order
 
 HEAD = "ledger/head"
 PROMISE = "ledger/promise"
 CLAIM = "claim/"  # before a key, it shuts out earlier writes of that key, and gives it no value
 RECEIPT = "receipt/"
 _DIGEST_BYTES = 16
+_MOST_HEAD_BYTES = MAX_HUB_FRAME_BYTES - (384 << 10)  # the rest is for its page and report
 
 Values = Mapping[str, str | None]  # by key. None withdraws the value.
 
@@ -61,6 +62,13 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
         text = msgspec.json.encode((number, self.highest, writes), order="deterministic")
         entry = Entry(number, hashlib.sha256(text).digest()[:_DIGEST_BYTES])
         return Head(self.base, (*self.unsaved, Record(entry, writes)))
+
+    def within_a_frame(self) -> "Head":
+        """Without the entries that no other replica can be sent, and so none has voted for."""
+        head = self
+        while len(msgspec.json.encode(head)) > _MOST_HEAD_BYTES:
+            head = Head(head.base, head.unsaved[:-1])
+        return head
 
     def writes(self) -> dict[str, Order]:
         """What the map gets if the highest entry is saved."""

@@ -40,12 +40,14 @@ from concordance.hub.ledger.erased_times import follow_erased_times
 from concordance.hub.ledger.erasure_witness import ErasureWitness
 from concordance.hub.ledger.exchange import DRAWS_GATHER_S, ConfirmationExchange
 from concordance.hub.ledger.expiry import HORIZON
+from concordance.hub.ledger.gate import Confirmation as Confirmation
+from concordance.hub.ledger.gate import Draw, read, require_storable
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt, Keeper
 from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, StandingOrders, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
-from concordance.wire.api import DEFAULT_SERVICE, UNCHANGED, Candidate, service_of, time_of_answer
+from concordance.wire.api import DEFAULT_SERVICE, UNCHANGED, service_of, time_of_answer
 from concordance.wire.messages import HIGHEST_VERSION, Order
 
 SAMPLED_A_DAY = 400
@@ -60,27 +62,6 @@ _DRAWS_AT_ONCE = 128
 _TURNED_AWAY = " turned away"  # ends the key of an empty draw
 _UNDECIDED = "it may still take effect"
 _SAMPLED, _CONFIRMED = key_of("sampled", ""), key_of("confirmed", "")
-
-
-class Draw(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    """How an answer came to be sampled."""
-
-    chance: float
-    cases: str  # names the labelled questions behind the answer's epoch
-    fewest_words: int = 0  # before 0.7.0, no question under the epoch's limit could be drawn
-    ticket: str = ""
-    ahead_ms: int = 0  # of its hub's clock, against the nodes'
-
-
-class Confirmation(msgspec.Struct, frozen=True, array_like=True):
-    """An answer's diagnosis."""
-
-    asker: str  # the name of the token that asked
-    diagnosis: Candidate
-    covered: bool  # whether the set that came back held it
-    question: str | None  # kept only for a sampled answer
-    is_repeat: bool  # the same token had asked the same question shortly before
-    set_is_gone: bool = False  # it was corrected after its summary had gone, so counts as a miss
 
 
 class Sampled(NamedTuple):
@@ -193,7 +174,8 @@ class Sample:
     def confirmation(self, answer_id: str) -> Confirmation | None:
         """The answer's confirmation, whether or not it was sampled."""
         value = self._entries.of("confirmed").get(answer_id)
-        return msgspec.json.decode(value, type=Confirmation) if value else None
+        found: Confirmation | None = read(_CONFIRMED + answer_id, value)
+        return found
 
     def fate_of(self, sampled: Sampled) -> Drawn:
         """If the last copy was refused, the caller may have seen no answer to confirm."""
@@ -212,13 +194,13 @@ class Sample:
         return Drawn(sampled.time_ms, confirmation, *terms, sampled.cases == NOT_PROVEN)
 
     def _ticket_of(self, answer_id: str) -> str:
-        value = self.draw_of(answer_id)
-        return msgspec.json.decode(value, type=Draw).ticket if value else ""
+        draw: Draw | None = read(_SAMPLED + answer_id, self.draw_of(answer_id))
+        return draw.ticket if draw else ""
 
     def _follow(self) -> None:
         for key in self._entries.log[self._read :]:
-            if key.startswith(_SAMPLED) and (value := self._entries.entries[key].value):
-                draw, answer_id = msgspec.json.decode(value, type=Draw), key.removeprefix(_SAMPLED)
+            if key.startswith(_SAMPLED) and (draw := read(key, self._entries.entries[key].value)):
+                answer_id = key.removeprefix(_SAMPLED)
                 terms = draw.cases, draw.chance, draw.fewest_words, draw.ticket, draw.ahead_ms
                 sampled = Sampled(time_of_answer(answer_id), answer_id, *terms)
                 if draw.ticket:
@@ -427,6 +409,7 @@ class ConfirmationStore:
         self._entries.merge({key_of("confirmed", answer_id): Order(HIGHEST_VERSION, None)})
 
     def _require_room(self, answer_id: str) -> None:
+        require_storable({_CONFIRMED + answer_id: None})
         sampled, confirmed = self._entries.of("sampled"), self._entries.of("confirmed")
         is_known = answer_id in sampled or answer_id in confirmed
         lasting = len(sampled) + len(confirmed) - len(self._entries.expiring)

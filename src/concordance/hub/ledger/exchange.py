@@ -29,6 +29,8 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
+import msgspec
+
 from concordance.epoch.quorum import Awaited, Quorum
 from concordance.epoch.store import DiskError
 from concordance.hub import disk
@@ -42,7 +44,7 @@ from concordance.wire.messages import Confirmations, Order, Orders, OrdersReport
 log = logging.getLogger(__name__)
 
 PAGE_ORDERS = 1_000  # about 200 KB
-_PAGE_CHARACTERS = 256 << 10  # and one value more, which still fits a frame
+_PAGE_BYTES = 256 << 10  # and one entry more, which still fits a frame: see gate.py
 DRAWS_GATHER_S = 0.25
 _SAVING_S = 2.0  # after any sign of it
 _RETRY_S = 0.5
@@ -293,12 +295,12 @@ class OrderExchange:
 
     def _next_page(self, link: _ReplicaLink) -> dict[str, Order]:
         page: dict[str, Order] = {}
-        orders, characters = self._orders, 0
+        orders, size_bytes = self._orders, 0
         for _ in range(PAGE_ORDERS):
-            if characters >= _PAGE_CHARACTERS or (key := self._next_key(link)) is None:
+            if size_bytes >= _PAGE_BYTES or (key := self._next_key(link)) is None:
                 break
             page[key] = orders.entries[key]
-            characters += len(page[key].value or "")
+            size_bytes += len(msgspec.msgpack.encode((key, page[key])))
         link.pages += bool(page)
         return page
 

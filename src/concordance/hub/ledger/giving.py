@@ -13,6 +13,7 @@ from concordance.hub.ledger.callers.tokens import TOKEN_KINDS, Tokens
 from concordance.hub.ledger.chain import CLAIM, receipt_of, version_of
 from concordance.hub.ledger.core import Command
 from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.gate import require_storable
 from concordance.hub.ledger.holds import granting, is_witnessed
 from concordance.hub.ledger.keeper import SHORT_WAIT_S, Attempt
 from concordance.hub.ledger.standing import PRUNINGS, StandingOrders, Values, service_pruned_by
@@ -97,6 +98,7 @@ class Giving:
 
     async def restrict(self, values: Values, attempt: Attempt) -> str | None:
         """As `give`, for orders that only take trust away. They act at once, saved or not."""
+        require_storable(values)
         attempt.require_caller()
         self._refuse_if_late(values, attempt)
         ledger = self._keeper.ledger

@@ -20,6 +20,7 @@ from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.ledger.chain import Values
 from concordance.hub.ledger.core import NO_REVISION, Command, Ledger
 from concordance.hub.ledger.exchange import OrderExchange
+from concordance.hub.ledger.gate import require_storable
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
@@ -183,6 +184,7 @@ class Keeper:
 
         A failure ends with `undecided` if the command may still take effect, or else `unchanged`.
         """
+        require_storable(command.values)
         ledger = self.ledger
         ledger.step()
         self.refuse_if_overtaken(command)

@@ -128,6 +128,9 @@ class StandingOrders:
         self._dropped: deque[tuple[int, str]] = deque()  # still on disk, each with its revision
         self._read()
         self.on_disk = self.holdings
+        head = Head.read(self.entries[HEAD].value if HEAD in self.entries else None)
+        if (fitting := head.within_a_frame()) != head:  # as if the disk had lost the rest
+            self.merge({HEAD: fitting.item}, overrule=True)
         if (format_1 := data_dir / FORMAT_1_FILE).exists():
             try:
                 self.merge(msgspec.json.decode(format_1.read_bytes(), type=_Format1).entries)
@@ -185,7 +188,7 @@ class StandingOrders:
     def merge(self, entries: Mapping[str, Order], *, overrule: bool = False) -> None:
         """Takes each order that beats the one held under its key, and notifies `changes`.
 
-        With `overrule` it takes them all, which only a hub that never votes may do.
+        With `overrule` it takes them all, which only a hub that does not vote may do.
         """
         changed, horizon = [], self._horizon
         for key, entry in entries.items():

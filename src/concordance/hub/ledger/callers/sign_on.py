@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.provider import Key, Provider
+from concordance.hub.ledger.gate import read
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
 from concordance.wire.api import Issuer, IssuerInfo, is_person
@@ -134,8 +135,8 @@ class SignOn:
                     provider, task = self._providers.pop(name)
                     task.cancel()
                     provider.keys = {}
-                if value := self._orders.value_of(key):
-                    provider = Provider(name, msgspec.json.decode(value, type=Issuer))
+                if issuer := read(key, self._orders.value_of(key)):
+                    provider = Provider(name, issuer)
                     self._providers[name] = provider, asyncio.create_task(provider.run())
         self._orders_read = len(log)
 

@@ -13,6 +13,7 @@ import msgspec
 
 from concordance.hub.config import TokenEntry
 from concordance.hub.ledger.callers.sign_on import SignOn
+from concordance.hub.ledger.gate import read
 from concordance.hub.ledger.removed_cases import LONE_STAMP, RemovedCases
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal, UnknownToken
@@ -96,12 +97,12 @@ class Tokens:
             self._spend(spender, rate_per_s, counting)
         return entry
 
-    def charge(self, caller: TokenEntry) -> None:
-        """Counts a request's further question. Any debt is paid before the next request."""
+    def charge(self, caller: TokenEntry, requests: int = 1) -> None:
+        """Counts a request as so many more. Any debt is paid before the next request."""
         for spender, rate_per_s in self._valid(caller.sha256).rates():
             bucket = self._bucket(f"requests of {spender}", rate_per_s)
-            if not bucket.take(time.monotonic()):
-                bucket.add(-1)
+            if not bucket.take(time.monotonic(), requests):
+                bucket.add(-requests)
 
     def peek(self, authorization: str) -> TokenEntry | None:
         """Whose token it seems to be, by the orders at hand. That lets nobody in."""
@@ -245,8 +246,8 @@ class Tokens:
                 for token in self._by_key.pop(key, ()):
                     self._by_hash.pop(token.entry.sha256, None)
                     self._withdrawn[token.entry.sha256] = token.entry.name
-                if value := self._orders.value_of(key):
-                    self._add(key, _decode(key, value))
+                if held := read(key, self._orders.value_of(key)):
+                    self._add(key, _Token(held) if key.startswith(_LASTING) else _Token(*held))
                     self._drop_ended(key)
         self._orders_read = len(log)
         if self._removed and self._endings_seen != len(self._removed.endings):
@@ -323,9 +324,3 @@ def _info(entry: TokenEntry, expires_s: int | None, text: str | None = None) -> 
     return TokenInfo(
         entry.name, entry.role, entry.rate_per_s, text, expires_s, services=entry.services or None
     )
-
-
-def _decode(key: str, value: str) -> _Token:
-    if key.startswith(_LASTING):
-        return _Token(msgspec.json.decode(value, type=TokenEntry))
-    return _Token(*msgspec.json.decode(value, type=tuple[TokenEntry, int | None]))
