@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from concordance.durable import replacing
 from concordance.lab.chaos.history import Fault
 from concordance.node.record.entries import Event, Refilled
 from concordance.node.record.files import RecordFiles, files_in
@@ -14,6 +15,7 @@ from concordance.node.record.refilling import Refilling
 from concordance.wire.messages import SentLine
 from tests.clusters import concordance, eventually
 from tests.node.test_record import NODE, Files, batch, read
+from tests.simulation.test_services import index_again
 
 SAMPLE = Path(__file__).parents[1] / "samples" / "node-record-2"
 
@@ -87,6 +89,47 @@ def test_a_quarantined_node_learns_no_names_from_a_refill_until_that_is_lifted(c
     assert not questions(consortium)
     consortium.command("quarantine", NODE, "--lift")
     eventually(lambda: questions(consortium))
+
+
+@pytest.mark.simulated
+@pytest.mark.long
+def test_a_lost_line_is_not_taken_for_the_same_question_before_its_hub_restarted(consortium):
+    cluster = consortium.cluster
+    cluster.restart("hub-0")
+    for _ in range(20):
+        ask(consortium, ["hub-0"])
+    cluster.restart("hub-0")
+    ask(consortium, ["hub-0"])
+    synced = (path := files_in(cluster.config(NODE).data_dir)[-1]).read_bytes()
+    before = len(questions(consortium))
+    ask(consortium, ["hub-0"])
+    cluster.kill(NODE)
+    path.write_bytes(synced)
+    cluster.restart(NODE)
+    time.sleep(15)
+    assert [each.refilled for each in questions(consortium)] == [False] * before + [True]
+
+
+@pytest.mark.simulated
+@pytest.mark.long
+def test_a_question_that_is_scored_again_for_an_earlier_rule_names_its_caller(make_consortium):
+    (consortium := make_consortium(bridge_s=60)).first_epoch()
+    index_again(consortium, NODE)
+    consortium.command("calibrate")
+    epoch = consortium.ask("hub-0").epoch
+    time.sleep(15)
+    lines = sorted((each.epoch, each.caller) for each in questions(consortium))
+    assert lines == [(1, "ask"), (epoch, "ask")]
+
+
+def test_an_erasure_deletes_an_earlier_runs_drafts_and_none_that_is_being_written(tmp_path):
+    Files(tmp_path, 1 << 20).append([Event(1, "started")])
+    (left := tmp_path / "record/tmp1.unfinished").write_bytes(b"a question's text")
+    files = Files(tmp_path, 1 << 20)
+    with replacing(left.with_name("lacking.json")) as draft:
+        draft.write(b"{}")
+        files.revise(lambda _: False, None, None)
+    assert (left.exists(), left.with_name("lacking.json").read_bytes()) == (False, b"{}")
 
 
 def test_only_a_run_that_did_not_stop_leaves_a_gap_even_if_its_last_file_is_empty(tmp_path):

@@ -271,7 +271,7 @@ def test_p3_a_block_does_not_count_after_a_frame_or_an_order_that_bars_its_node(
         hub.peer.write(before[cause] + reply)
         await turn_of(pump)
         (flight,) = hub.fanout._by_number.values()
-        assert flight.batch.replies_to(1) == (None,)
+        assert flight.batch.replies_to(*flight.questions) == (None,)
 
     run(test)
 

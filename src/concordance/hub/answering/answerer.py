@@ -114,7 +114,7 @@ class Answerer:
             closed, bans = self._new_future(), self._links.bans
             examined.read = examined.read or epoch.panel.reading_of(text)
             given = request.question, choices.asked, request.candidates
-            crossing = Crossing(epoch, self._fanout, *given) if epoch.earlier else None
+            crossing = Crossing(epoch, self._fanout, stay, *given) if epoch.earlier else None
             outcome = await self._fanout.ask(
                 epoch.panel,
                 text,

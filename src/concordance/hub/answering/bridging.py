@@ -15,6 +15,7 @@ from concordance.hub.answering.candidates import Given, choices_in
 from concordance.hub.answering.proof import lack_of_proof
 from concordance.hub.epochs.prepared import EarlierRule, PreparedEpoch
 from concordance.hub.nodes.fanout import Fanout
+from concordance.hub.nodes.inflight import Stay
 from concordance.hub.nodes.outcome import Outcome
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.errors import OverBudget
@@ -36,6 +37,7 @@ class Crossing:
         self,
         epoch: PreparedEpoch,
         fanout: Fanout,
+        stay: Stay,
         text: str,
         listed: list[str],
         given: Given | None,
@@ -50,7 +52,7 @@ class Crossing:
             if not (lack_of_proof(each.epoch, texts[each.epoch], its_list) and each.counts_anyone)
         ]
         panels = {e.rescored: (texts[e.epoch], its) for e, its in self._rules if e.rescored}
-        self._asides = {each: fanout.ask_aside(each, *panels[each]) for each in panels}
+        self._asides = {each: fanout.ask_aside(each, *panels[each], stay) for each in panels}
 
     async def inputs(self, outcome: Outcome) -> list[BridgedInput]:
         """Nodes that have replied once get as long again for their second reply."""

@@ -65,11 +65,16 @@ class CallerNames:
 
         A spot check's must not stand out, so it is that of a token which might well have come next.
         """
-        last, period = self._last_tokens, self._period
+        last = self._last_tokens
         if token != SPOT_CHECK:
             last.append(token)
         elif last:
             token = secrets.choice([b for a, b in pairwise(last) if a == last[-1]] or last)
+        return self.hold(token, deadline_s)
+
+    def hold(self, token: str, deadline_s: float) -> int:
+        """As `share_of`, for a second asking of a question, whose number no node is told."""
+        period = self._period
         if not period.shares:
             self._loop.call_later(_period_s(deadline_s), self._end)
         while token not in period.shares:

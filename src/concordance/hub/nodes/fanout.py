@@ -5,6 +5,7 @@ Questions that arrive together leave together: one encoding, one write a node an
 
 import asyncio
 import itertools
+import secrets
 import time
 from array import array
 from collections import defaultdict
@@ -64,6 +65,7 @@ class _Asking:
     settled: asyncio.Future[Outcome]
     stay: Stay | None
     on_closed: Callable[[Outcome], None] | None
+    caller: tuple[str, int] | None = None  # if it is live: the account, and its share's number
 
 
 @dataclass(slots=True, eq=False)
@@ -99,7 +101,8 @@ class Fanout:
         self._timers = defaultdict[str, ReplyTimers](ReplyTimers)
         self._batching = Batching()
         self._callers = CallerNames(links, self._loop)
-        self._ids, self._numbers = itertools.count(1), itertools.count(1)
+        # Nodes' records tell questions apart by hub and id, so no two runs may use the same ones.
+        self._ids, self._numbers = itertools.count(1 + secrets.randbits(48)), itertools.count(1)
         self._unsent: dict[tuple[Panel, tuple[str, ...], bool], list[_Asking]] = {}
         self._unsent_bytes = 0
         self._send_is_due = False
@@ -138,6 +141,7 @@ class Fanout:
         *,
         is_proven: bool = False,
         read: Read | None = None,
+        beside: Stay | None = None,
     ) -> _Asking:
         numbers = panel.numbering.pack(candidates) if panel.numbering else None
         (text, findings), settled = panel.worded(question, read), self._loop.create_future()
@@ -146,6 +150,9 @@ class Fanout:
         behind: tuple[str, ...] = ()
         if stay:
             asked.share = self._callers.share_of(stay.holder, panel.deadline_s)
+            asking.caller = stay.token, asked.share
+        elif beside:
+            asking.caller = beside.token, self._callers.hold(beside.holder, panel.deadline_s)
         if stay and panel.slack:  # with none, the budget has no room for it
             behind = self.admission.relief.nodes_for(
                 stay.holder, time.monotonic(), panel.deadline_s
@@ -153,7 +160,7 @@ class Fanout:
         self._unsent.setdefault((panel, behind, is_proven), []).append(asking)
         listed = len(numbers) if numbers else sum(map(len, candidates)) + len(candidates)
         self._unsent_bytes += _MOST_BYTES_EACH * (len(text) + listed + _BESIDE_A_QUESTION)
-        self._unsent_bytes += len(findings) + (SEAL_BYTES if stay else 0)
+        self._unsent_bytes += len(findings) + (SEAL_BYTES if asking.caller else 0)
         wait_s = self._batching.wait_s(time.monotonic())
         if not self._send_is_due:
             self._send_is_due = True
@@ -165,9 +172,9 @@ class Fanout:
             self._send_all()
         return asking
 
-    def ask_aside(self, panel: Panel, question: str, candidates: list[str]) -> Aside:
-        """For a question whose asker may not wait until it is settled."""
-        asking = self._queue(panel, question, candidates)
+    def ask_aside(self, panel: Panel, question: str, candidates: list[str], stay: Stay) -> Aside:
+        """For a question whose asker may not wait until it is settled. `stay` only names it."""
+        asking = self._queue(panel, question, candidates, beside=stay)
 
         def replies() -> dict[str, bytes]:
             id = asking.question.id
@@ -193,9 +200,8 @@ class Fanout:
         for (panel, behind, is_proven), asked in unsent.items():
             for each in asked:
                 each.question.id = id = next(self._ids)
-                if each.stay:
-                    share = each.question.share
-                    each.question.caller = self._callers.sealed(each.stay.token, id, share)
+                if each.caller:
+                    each.question.caller = self._callers.sealed(each.caller[0], id, each.caller[1])
             questions = {each.question.id: each for each in asked}
             links = self._links.present(panel)
             if panel.epoch >= CALIBRATION:  # a replay goes to one node
@@ -303,7 +309,8 @@ class Fanout:
         for id, outcome in step.settled:
             if stay := questions[id].stay:
                 self.admission.settle(stay)
-                self._callers.note(stay.token, id, questions[id].question.share)
+            if caller := questions[id].caller:
+                self._callers.note(caller[0], id, caller[1])
             if not questions[id].settled.cancelled():
                 questions[id].settled.set_result(outcome)
         if step.settled:

@@ -84,6 +84,8 @@ class RecordFiles:
         self._number = 0  # of the last that was opened
         self._unsynced: set[str] = set()
         self._appending = threading.Lock()
+        # An earlier run's, which may hold texts. This run's may be in use, and delete themselves.
+        self._drafts = list((data_dir / FOLDER).glob(f"*{DRAFT_SUFFIX}"))
 
     def append(self, entries: Sequence[Dated], names: Iterable[Names]) -> None:
         """Writes all these entries, and the names that they use, or raises `OSError`."""
@@ -136,8 +138,8 @@ class RecordFiles:
 
         In a file of format 1, every entry gets the `upgrade` first, and the file is then of 2.
         """
-        for draft in (self._data_dir / FOLDER).glob(f"*{DRAFT_SUFFIX}"):
-            draft.unlink()
+        for draft in self._drafts:
+            draft.unlink(missing_ok=True)
         for path in files_in(self._data_dir):
             with suppress(FileNotFoundError), path.open("rb") as file:
                 title = file.read(len(_FORMAT_1))

@@ -159,7 +159,8 @@ def _entries(
 
 def _line(when: datetime, asked: Asked, at: int, names: list[str]) -> Line:
     text, listed, sent = asked.texts[at], asked.candidates[at], asked.sent[at]
-    line = Line(when, "question" if asked.epoch > 0 else "replay" if asked.epoch else "calibration")
+    is_live = asked.epoch > 0 or bool(asked.callers and asked.callers[at])  # or for an earlier rule
+    line = Line(when, "question" if is_live else "replay" if asked.epoch else "calibration")
     line.hub, line.epoch = asked.hub, abs(asked.epoch) or None
     line.characters, line.text = (text, None) if isinstance(text, int) else (len(text), text)
     with suppress(Violation):
