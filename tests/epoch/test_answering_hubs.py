@@ -148,19 +148,19 @@ def test_after_a_restore_it_follows_the_new_orders_over_the_lost_ones(tmp_path, 
         await world.agreed()
         a.back_up(backup := tmp_path / "backup.zip")
         for value in ("x", "y", "z"):
-            await a.give({"issuer/north": value, "issuer/south": value})
+            await a.give({"muting/north": value, "muting/south": value})
         if is_cut_off:
             world.cut(extra, world.hubs)
         await lose_every_disk(world, backup)
         assert await a.revoke("leaked")
-        assert await a.give({"issuer/north": None}, at_once=True)
+        assert await a.give({"muting/north": None}, at_once=True)
         assert await extra.ask_as("leaked") is None
         await a.calibrate("next")
         await a.currency.after_calibration()
         world.heal()
         await asyncio.sleep(2)
         for hub in world.every_hub:
-            assert hub.orders.of("issuer") == {"north": None, "south": "z"}
+            assert hub.orders.of("muting") == {"north": None, "south": "z"}
             assert [bool(await hub.ask_as(each)) for each in ("leaked", "admin")] == [False, True]
 
     simulate(main, tmp_path, answering=1)

@@ -205,7 +205,7 @@ async def test_no_order_is_acknowledged_on_the_strength_of_its_entry_alone(world
 @pytest.mark.parametrize("at_once", [False, True])
 @pytest.mark.parametrize(
     ("key", "first", "failed", "last"),
-    [("issuer/north", "terms", "other terms", None), ("bar/north/bob", "ada", None, "ada")],
+    [("muting/north", "terms", "other terms", None), ("bar/north/bob", "ada", None, "ada")],
     ids=["changed", "unchanged"],
 )
 def test_a_failed_order_undoes_no_later_one(tmp_path, failing, at_once, key, first, failed, last):
@@ -228,15 +228,15 @@ def test_a_failed_order_undoes_no_later_one(tmp_path, failing, at_once, key, fir
 @story()
 async def test_a_removal_that_was_not_saved_undoes_no_later_order(world):
     a, _, c = await calibrated(world)
-    assert await c.give({"issuer/north": "terms"})
+    assert await c.give({"muting/north": "terms"})
     world.cut(c, world.hubs)
     for _ in range(10):
-        assert await refusal(c.give({"issuer/north": None}, at_once=True)) == "not_saved"
-    assert c.orders.of("issuer") == {"north": None}
-    assert await a.give({"issuer/north": "terms"})
+        assert await refusal(c.give({"muting/north": None}, at_once=True)) == "not_saved"
+    assert c.orders.of("muting") == {"north": None}
+    assert await a.give({"muting/north": "terms"})
     world.heal()
     await converged(world)
-    assert c.orders.of("issuer") == {"north": "terms"}
+    assert c.orders.of("muting") == {"north": "terms"}
 
 
 @pytest.mark.parametrize("has_landed", [False, True])
@@ -407,7 +407,7 @@ def test_no_token_works_and_no_order_is_given_before_the_nodes_are_back(tmp_path
         for node in world.nodes:
             world.cut(node)
         await lose_every_disk(world, backup)
-        giving = partial(world.hubs[giver].give, {"issuer/north": None}, at_once=at_once)
+        giving = partial(world.hubs[giver].give, {"muting/north": None}, at_once=at_once)
         assert [await refusal(giving(each)) for each in ("admin", "leaked")] == ["not_saved"] * 2
         assert all("waits for 3 more of node-0" in hub.currency.problem for hub in world.hubs)
         await require_recovery(world)
@@ -431,7 +431,7 @@ def test_other_orders_given_with_the_nodes_away_stop_no_question(tmp_path, past)
         for node in world.nodes:
             a.order_pins.forget(node.name)
         await asyncio.sleep(2)
-        await a.give({"issuer/north": None})
+        await a.give({"muting/north": None})
         world.heal()
         await asyncio.sleep(5)
         assert all([await hub.ask_as("admin") for hub in world.hubs])
@@ -444,15 +444,15 @@ async def test_a_backup_of_lost_orders_undoes_none_that_was_given_after_the_loss
     a, *_ = await calibrated(world)
     a.back_up(monday := a.folder.parent / "monday.zip")
     for terms in ("x", "y", "z"):
-        await a.give({"issuer/north": terms})
+        await a.give({"muting/north": terms})
     a.back_up(tuesday := a.folder.parent / "tuesday.zip")
     await lose_every_disk(world, monday)
-    assert await a.give({"issuer/north": None}, at_once=True)
+    assert await a.give({"muting/north": None}, at_once=True)
     await a.kill()
     a.restore(tuesday)
     a.start()
     await converged(world)
-    assert a.orders.of("issuer") == {"north": None}
+    assert a.orders.of("muting") == {"north": None}
 
 
 @story()

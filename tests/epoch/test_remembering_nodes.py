@@ -117,21 +117,21 @@ async def test_an_unacknowledged_order_or_epoch_from_an_earlier_restore_undoes_n
     for node in world.nodes:
         world.cut(node)
     for value in "x", "y", "z":
-        assert not await a.give({"issuer/north": value})
+        assert not await a.give({"muting/north": value})
     lost = await a.calibrate("never pinned")
     a.back_up(second := a.folder.with_name("second.zip"))
     for hub in world.hubs:
         await hub.kill()
     world.cuts.clear()
     await lose_every_disk(world, first)
-    assert await a.give({"issuer/north": None})
+    assert await a.give({"muting/north": None})
     later = await a.calibrate("later")
     assert later.record.number > lost.record.number
     await b.kill()
     b.restore(second)
     b.start()
     assert await world.agreed() == later.record
-    assert all(hub.orders.of("issuer") == {"north": None} for hub in world.hubs)
+    assert all(hub.orders.of("muting") == {"north": None} for hub in world.hubs)
 
 
 @story()
