@@ -26,7 +26,7 @@ from concordance.wire.messages import (
     Reply,
     Standing,
 )
-from concordance.wire.meter import Meter
+from concordance.wire.meter import Meters
 from tests.hub.benches import make_bench, until
 from tests.wire.test_channel import Ends
 
@@ -63,14 +63,6 @@ async def asked_much(bench):
     return channel
 
 
-def test_dialling_again_earns_no_fresh_allowance(tmp_path):
-    async def test(bench):
-        assert say(dial(bench), *[PIN] * 350) is None
-        assert say(dial(bench), *[PIN] * 350) == CUT_OFF
-
-    run(tmp_path, test)
-
-
 def test_a_node_that_dials_too_often_is_turned_away_and_keeps_its_link(tmp_path):
     async def test(bench):
         channels = [dial(bench) for _ in range(100)]
@@ -89,7 +81,10 @@ def test_a_node_that_dials_too_often_is_turned_away_and_keeps_its_link(tmp_path)
 @pytest.mark.parametrize("costly", [PIN, CataloguePull(bytes(32), 0), Standing(None, True, ())])
 def test_questions_earn_only_responses(tmp_path, costly):
     async def test(bench):
-        assert say(await asked_much(bench), *[costly] * 1_000) == CUT_OFF
+        channel, heard = await asked_much(bench), []
+        bench.links.errands.append(lambda name, batch: heard.extend(batch))
+        say(channel, *[costly] * 1_000)
+        assert len(heard) <= 100
 
     run(tmp_path, test)
 
@@ -169,8 +164,7 @@ def test_unfinished_links_hold_few_descriptors_and_push_out_no_other_address(sen
 @pytest.mark.parametrize("seed", range(20))
 def test_an_honest_nodes_records_are_paid_for_however_the_line_cuts_them(seed):
     """No time passes, so the frames alone must pay."""
-    draw, meter, records = random.Random(seed), Meter(), []
-    meter.expect(10_000, 1 << 40)
+    draw, meter, records = random.Random(seed), Meters()["north"], []
     for _ in range(2_000):
         size = draw.choice([3, 3, 3, 200, 16_380, 16_381, MAX_NODE_FRAME_BYTES])
         pieces = [min(16 << 10, size + 4 - at) for at in range(0, size + 4, 16 << 10)]
@@ -182,7 +176,7 @@ def test_an_honest_nodes_records_are_paid_for_however_the_line_cuts_them(seed):
             piece, frame_size = records.popleft()
             held, overhead = held - piece - 22, overhead - piece
             if frame_size:
-                meter.charge([Reply(1, True, b"")], frame_size, 0)
+                meter.note_frame(frame_size)
         meter.charge_overhead(overhead, 0)
     with pytest.raises(Violation, match="TLS records"):  # as with changes of key, or padding
         meter.charge_overhead(25 << 10, 0)

@@ -12,7 +12,7 @@ from concordance.wire import channel as channels
 from concordance.wire.channel import WITH_HUB, WITH_NODE, Channel
 from concordance.wire.frames import frame
 from concordance.wire.messages import PROTOCOL, Decline, Heartbeat, Hello, Reply, Standing
-from concordance.wire.meter import Meter
+from concordance.wire.meter import Meters
 
 encode = msgspec.msgpack.encode
 CERTIFICATE = {
@@ -48,7 +48,7 @@ class Ends:
         pass
 
     def opened(self, channel):
-        channel.meter = Meter()
+        channel.meter = Meters()["north"]
 
     write = abort = closed = ignore
 

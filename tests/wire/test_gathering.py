@@ -310,3 +310,19 @@ def test_p2_a_node_that_talks_and_does_not_read_its_batches_loses_its_link(tmp_p
         assert hub.channel.close_reason == "stopped reading"
 
     run(test)
+
+
+def test_a_block_passes_no_message_that_waits_for_its_turn(tmp_path):
+    async def test(pump, connect):
+        hub, may_go = Joined(tmp_path, pump, connect()), asyncio.Event()
+        settled, reply = await hub.asked()
+        hub.channel.meter.messages.charge(1)
+        hub.channel.meter.messages.turn = may_go.wait
+        hub.peer.say(encode([Standing(None, True, ("a" * 32,), runs_plugin=False)]))
+        hub.peer.write(reply)
+        await until(lambda: hub.channel._held)
+        assert not settled.done()
+        may_go.set()
+        assert (await settled).counted == (SUPPORT,)
+
+    run(test)

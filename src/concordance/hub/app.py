@@ -4,7 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
 from concordance.durable import make_folder
@@ -120,6 +120,7 @@ class Hub:
         links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables, config.bridge_s)
+        links.meters.has_honest = partial(_has_honest, epochs)
         incarnations = Incarnations(orders, pins, replication, config.members)
         currency = Currency(orders, pins, peers, epochs, incarnations)
         confirmations = ConfirmationStore(config.data_dir, peers, pins.removed_cases, orders)
@@ -331,6 +332,12 @@ async def _dial(peer: str, addresses: AddressBook, credentials: Credentials, pee
     is_first = peers.own_name < peer or not peers.is_replica
     has_dialled_in = None if is_first else lambda: peer in peers.channels
     await keep_linked(peer, addresses.hubs, credentials, peers, None, has_dialled_in)
+
+
+def _has_honest(epochs: Epochs, names: Collection[str]) -> bool:
+    """With no epoch, there are no answers for the members' other work to hold up."""
+    epoch = epochs.active
+    return epoch is None or len(epoch.panel.seats.keys() & names) > epoch.panel.budget
 
 
 def _route(

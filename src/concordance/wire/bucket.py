@@ -26,6 +26,10 @@ class Bucket:
         self._fill(now_s)
         self._level = max(self._level - amount, 0)
 
+    def owe(self, amount: float) -> None:
+        """Take `amount` even if that leaves a debt, which `wait_s` then counts."""
+        self._level -= amount
+
     def wait_s(self, now_s: float, amount: float = 1) -> float:
         """How long it is until `take` would succeed: zero if it would now."""
         self._fill(now_s)

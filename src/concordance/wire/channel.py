@@ -4,8 +4,11 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
+from itertools import groupby
 from typing import Any, Protocol, cast
 
 import msgspec
@@ -14,7 +17,7 @@ from concordance.version import __version__
 from concordance.wire import messages
 from concordance.wire.frames import FrameReader, Violation, frame, frames_of
 from concordance.wire.messages import Heartbeat, Hello, Message
-from concordance.wire.meter import Meter
+from concordance.wire.meter import RESPONSES, UNASKED, Meter
 from concordance.wire.stream import Bare, TlsStream
 from concordance.wire.tls import Identity, identify
 
@@ -29,6 +32,7 @@ HUNG_UP = "closed the connection"
 _DEAF = "stopped reading"
 # A node that was paused for as long as a link can bear then responds to all that it missed.
 _OWED_TICKS = DEAD_TICKS + QUIET_TICKS
+_BESIDE_A_FRAME_BYTES = 128  # for one that is held, so that tiny ones are few too
 
 
 @dataclass(frozen=True)
@@ -68,6 +72,7 @@ class Board:
     def __init__(self) -> None:
         self.changes = 0  # of any channel's `responsive`
         self.queued: dict[Channel, None] = {}  # those with messages that have yet to leave
+        self.holding: dict[Channel, asyncio.Task[None]] = {}  # those whose messages wait their turn
 
     def flush(self) -> None:
         """Writes all those messages now."""
@@ -79,6 +84,9 @@ class Channel(asyncio.Protocol):
     """`route` picks the handler for a verified peer, or raises `Violation` to turn it away.
 
     `admit` comes before that. It may turn the peer away too, or give the link a meter.
+
+    A metered peer's unasked messages wait once its account is spent. Nothing passes one that waits,
+    since a reply may rest on the pin before it. Otherwise no reply ever waits.
     """
 
     peer: Identity
@@ -96,6 +104,7 @@ class Channel(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._handler: Handler | None = None
         self._outbox: list[Message] = []
+        self._held: deque[bytes | bytearray] = deque()  # payloads
         self._ticks = 0
         self._silent_ticks = 0
         self._wrote = False  # since the last tick
@@ -171,6 +180,11 @@ class Channel(asyncio.Protocol):
             self.board.changes += 1
             self._transport.abort()
 
+    def hold(self, batch: list[Message]) -> None:
+        """For responses that came another way while this link is `holding`."""
+        with self._closing_on_violation():
+            self._hold(msgspec.msgpack.encode(batch))
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         """Picks a handler by the peer's certificate, says hello and starts the heartbeat."""
         self._transport = cast(asyncio.Transport, transport)
@@ -196,7 +210,7 @@ class Channel(asyncio.Protocol):
             self._note_heard()
         if self.tally:
             self._catch_up(self.tally())
-        try:
+        with self._closing_on_violation():
             for payload in self._reader.feed(data):
                 if self.close_reason is not None:
                     return
@@ -204,18 +218,13 @@ class Channel(asyncio.Protocol):
                     self._note_heard()
                 if self.version is None:
                     self._greet(self._handler, payload)
-                    continue
-                batch = self._terms.decoder.decode(payload)
-                if self.meter is not None:
-                    self.meter.charge(batch, len(payload), self._loop.time())
-                if self._dialled and Heartbeat in map(type, batch):
-                    self.send(Heartbeat())
-                self._handler.received(self, batch)
-        except Violation as violation:
-            self.close(str(violation))
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            # The decoder's own message can quote the peer's text, which must stay out of logs.
-            self.close("sent a malformed message")
+                elif self.meter is not None:
+                    self._take_metered(self.meter, self._handler, payload)
+                else:
+                    batch = self._terms.decoder.decode(payload)
+                    if self._dialled and Heartbeat in map(type, batch):
+                        self.send(Heartbeat())
+                    self._handler.received(self, batch)
 
     def charge_overhead(self, size_bytes: int) -> None:
         """Has a metered peer pay for what TLS read, and did not hand on."""
@@ -230,10 +239,78 @@ class Channel(asyncio.Protocol):
         self.close_reason = self.close_reason or HUNG_UP
         self.board.changes += 1
         self.ended.set()
+        if waiting := self.board.holding.pop(self, None):
+            waiting.cancel()
+        self._held.clear()
         if self._handler is not None:
             self._handler.closed(self)
 
+    @contextmanager
+    def _closing_on_violation(self) -> Iterator[None]:
+        try:
+            yield
+        except Violation as violation:
+            self.close(str(violation))
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            # The decoder's own message can quote the peer's text, which must stay out of logs.
+            self.close("sent a malformed message")
+
+    def _take_metered(self, meter: Meter, handler: Handler, payload: bytes | bytearray) -> None:
+        meter.note_frame(len(payload))
+        if self in self.board.holding:
+            self._hold(payload)
+        elif next(steps := self._steps(meter, handler, payload), False):
+            self.board.holding[self] = self._loop.create_task(self._wait(meter, handler, steps))
+
+    def _steps(self, meter: Meter, handler: Handler, payload: bytes | bytearray) -> Iterator[bool]:
+        """Hands on a frame's messages, and yields before each that must wait for a turn."""
+        batch = self._terms.decoder.decode(payload)
+        if RESPONSES.issuperset(map(type, batch)):
+            meter.charge_responses(len(batch) or 1, len(payload), self._loop.time())
+            handler.received(self, batch)
+            return
+        size_bytes = len(payload)
+        for are_responses, run in groupby(batch, lambda each: type(each) in RESPONSES):
+            if are_responses:
+                meter.charge_responses(len(responses := list(run)), 0, self._loop.time())
+                handler.received(self, responses)
+                continue
+            for message in run:
+                if meter.messages.is_spent:
+                    yield True
+                if self.close_reason is not None:
+                    return
+                with meter.paying_for(type(message), size_bytes):
+                    handler.received(self, [message])
+                    self.flush()
+                size_bytes = 0
+
+    def _hold(self, payload: bytes | bytearray) -> None:
+        cast(Meter, self.meter).hold(len(payload) + _BESIDE_A_FRAME_BYTES, self._loop.time())
+        self._held.append(payload)
+
+    async def _wait(self, meter: Meter, handler: Handler, steps: Iterator[bool]) -> None:
+        try:
+            with self._closing_on_violation():
+                await meter.messages.turn()
+                while self.close_reason is None:
+                    if next(steps, False):
+                        await meter.messages.turn()
+                    elif self._held:
+                        meter.release(len(self._held[0]) + _BESIDE_A_FRAME_BYTES)
+                        steps = self._steps(meter, handler, self._held.popleft())
+                    else:
+                        break
+        except Exception:
+            self.close("sent a message that this hub failed to handle")
+            raise
+        finally:
+            self.board.holding.pop(self, None)
+        self._note_heard()
+
     def _note_heard(self) -> None:
+        if self in self.board.holding:
+            return  # so a peer whose messages never stop waiting is first missing, and then cut off
         self.board.changes += self._silent_ticks > QUIET_TICKS
         self._silent_ticks = 0
 
@@ -263,7 +340,8 @@ class Channel(asyncio.Protocol):
                 f"to version {__version__} (protocol {messages.PROTOCOL}){step}"
             )
         self.version = hello.version
-        handler.opened(self)
+        with self.meter.paying_for(Hello, 0) if self.meter else nullcontext():
+            handler.opened(self)
 
     def _tick_later(self) -> None:
         """All of a process's links tick together, so that it wakes once for them."""
@@ -283,7 +361,7 @@ class Channel(asyncio.Protocol):
             self.meter.lapse(self._ticks, self._ticks + owed_ticks)
             self._deadlines_s.clear()
         if self._silent_ticks > DEAD_TICKS:
-            self.close("stopped sending heartbeats")
+            self.close(UNASKED if self in self.board.holding else "stopped sending heartbeats")
             return
         if time.time() > self.peer.expires_s:  # TLS checks the date only at the handshake
             self.close("has a certificate that has expired")

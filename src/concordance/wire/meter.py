@@ -1,28 +1,43 @@
-"""How much of a hub's time one node may take. It knows no sockets or clocks.
+"""How much of a hub one node may take. That outlasts its links, so dialling again earns nothing.
 
-The unit is a message. A *response* is a reply, a block of them, a decline, a load report, a piece
-of a table, or the receipt or a page of a deposit. Each that the hub asks for is owed for a few
-seconds, and then lapses, so a node can't save them up. All other messages cost the hub more, and
-have a small allowance of their own. That belongs to the node and not to its link, so dialling again
-earns nothing.
+A *response* is a reply, a block of them, a decline, a load report, a piece of a table, the receipt
+or a page of a deposit, or a heartbeat. Each that the hub asks for is owed for a few seconds, and
+then lapses, so a node can't save them up. All other messages are *unasked*, and are charged for the
+time that they take: see turns.py. So is each *errand*, which is work that goes on beside the link,
+such as a replay. Those have another account, so that they never hold back a node's replies.
 
 TLS has costs of its own, in tiny, padded or empty records and in changes of key. Each shows as
 *overhead*: bytes that were read from the socket, and gave no data. A frame pays for its records.
 """
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Collection
+from contextlib import AbstractContextManager
 from typing import get_args
 
 from concordance.wire.bucket import Bucket
 from concordance.wire.frames import Violation
-from concordance.wire.messages import Collected, Deposited, Response, TablePiece
+from concordance.wire.messages import (
+    Collected,
+    Deposited,
+    Heartbeat,
+    Hello,
+    OrdersPin,
+    Response,
+    Standing,
+    TablePiece,
+)
+from concordance.wire.turns import Account, Turns
 
-_is_response = frozenset(get_args(Response | Deposited | Collected | TablePiece)).__contains__
+RESPONSES = frozenset(get_args(Response | Deposited | Collected | TablePiece | Heartbeat))
 _BYTES_LIKE_A_MESSAGE = 4_096
 _RESPONSE_BYTES = 2 * _BYTES_LIKE_A_MESSAGE + 64  # besides its support, and with room for a repeat
-_UNASKED_PER_S = 100
-_BURST = 400
+_SPARE_PER_S, _SPARE = 100, 400
+# What no timer sees of an unasked message. Some wake every duty that watches the nodes.
+_MESSAGE_S, _WAKING_S, _BYTE_S = 50e-6, 300e-6, 5e-9
+_NEWS_S = 3 * _WAKING_S
+# Of messages that wait for their turn, with the replies behind them.
+_HELD_BYTES_PER_S, _HELD_BYTES = 256 << 10, 2 << 20
 # An honest node waits for a tenth to a half of a second before it dials again.
 _DIALS_PER_S = 2
 _DIALS_AT_ONCE = 20
@@ -30,18 +45,31 @@ _DIALS_AT_ONCE = 20
 _LARGEST_RECORD_BYTES = 17 << 10
 _OVERHEAD_BYTES_PER_S, _OVERHEAD_BYTES = 16 << 10, 24 << 10
 _FRAME_OVERHEAD_BYTES, _DATA_PER_OVERHEAD_BYTE = 32, 256
-_UNASKED = "sent far more than it was asked for"
+UNASKED = "sent far more than it was asked for"
 _WASTEFUL = "sent far more TLS records than its messages need"
 
 
-class Meter:
-    """One node's account. A `tick` counts on its present link, and stands still with the hub."""
+class Meters(dict[str, "Meter"]):
+    """A hub's, by name. Each is made when it is first wanted."""
 
     def __init__(self) -> None:
+        self.has_honest: Callable[[Collection[str]], bool] = bool  # among these, for certain
+        self._lines = [Turns(lambda names: self.has_honest(names)) for _ in range(2)]
+
+    def __missing__(self, name: str) -> "Meter":
+        self[name] = Meter(*(Account(name, line) for line in self._lines))
+        return self[name]
+
+
+class Meter:
+    """One node's. A `tick` counts on its present link, and stands still with the hub."""
+
+    def __init__(self, messages: Account, errands: Account) -> None:
+        self.messages, self.errands = messages, errands
         self._asked_bytes = self._paid_bytes = 0  # since the start. What has lapsed counts as paid.
         self._lapsing: deque[tuple[int, int]] = deque()  # a tick, and the bytes asked before it
-        self._spare = Bucket(_UNASKED_PER_S, _BURST)  # for responses that are not owed
-        self._unasked = Bucket(_UNASKED_PER_S, _BURST)
+        self._spare = Bucket(_SPARE_PER_S, _SPARE)  # for responses that are not owed
+        self._held = Bucket(_HELD_BYTES_PER_S, _HELD_BYTES)
         self._dials = Bucket(_DIALS_PER_S, _DIALS_AT_ONCE)
         self._overhead = Bucket(_OVERHEAD_BYTES_PER_S, _OVERHEAD_BYTES)
         self._earned_bytes = 0  # of overhead, by the frames of this read
@@ -72,8 +100,17 @@ class Meter:
         self._asked_bytes += responses * _RESPONSE_BYTES + support_bytes
 
     def expect_news(self) -> None:
-        """The hub has announced something, which may change the node's standing and its pin."""
-        self._unasked.add(2)
+        """The hub has announced something to all, which may change each one's standing and pin."""
+        self.messages.grant(_NEWS_S)
+
+    def hold(self, size_bytes: int, now_s: float) -> None:
+        """Pays for bytes that must wait, or raises `Violation`."""
+        if not self._held.take(now_s, size_bytes):
+            raise Violation(UNASKED)
+
+    def release(self, size_bytes: int) -> None:
+        """Their turn has come. What a link leaves unread is not given back."""
+        self._held.add(size_bytes)
 
     def lapse(self, tick: int, last_tick: int) -> None:
         """Call it at each tick. What was asked since the last one is owed until `last_tick`."""
@@ -81,13 +118,14 @@ class Meter:
         while self._lapsing[0][0] < tick:
             self._paid_bytes = max(self._paid_bytes, self._lapsing.popleft()[1])
 
-    def charge(self, batch: Sequence[object], size_bytes: int, now_s: float) -> None:
-        """Pays for one frame, or raises `Violation`."""
+    def note_frame(self, size_bytes: int) -> None:
+        """A frame of this read pays for its records."""
         self._earned_bytes += _FRAME_OVERHEAD_BYTES + size_bytes // _DATA_PER_OVERHEAD_BYTE
-        responses = sum(map(_is_response, map(type, batch)))
-        self.charge_responses(responses, size_bytes, now_s)
-        if (unasked := (len(batch) or 1) - responses) and not self._unasked.take(now_s, unasked):
-            raise Violation(_UNASKED)
+
+    def paying_for(self, kind: type, size_bytes: int) -> AbstractContextManager[None]:
+        """Charges for a block that handles one unasked message."""
+        unseen_s = _WAKING_S if kind in (Standing, OrdersPin, Hello) else _MESSAGE_S
+        return self.messages.timing(unseen_s + size_bytes * _BYTE_S)
 
     def charge_responses(self, responses: int, size_bytes: int, now_s: float) -> None:
         """Pays for so many, in frames of this size in all, or raises `Violation`."""
@@ -95,4 +133,4 @@ class Meter:
         if (over_bytes := self._paid_bytes - self._asked_bytes) > 0:
             self._paid_bytes = self._asked_bytes
             if not self._spare.take(now_s, over_bytes / _BYTES_LIKE_A_MESSAGE):
-                raise Violation(_UNASKED)
+                raise Violation(UNASKED)

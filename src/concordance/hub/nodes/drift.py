@@ -385,12 +385,12 @@ class DriftCheck:
         return due
 
     async def _check(self, subject: _Subject, seat: int, link: Link) -> None:
-        key, started_s = subject.key, time.monotonic()
+        key, started_s, name = subject.key, time.monotonic(), link.channel.peer.name
         verdict: str | None = UNREADABLE
         with contained("judging a node's replays"):
-            verdict = await self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
+            judging = self._judge(subject, seat, link, link.verdicts.get(key, SILENT) is None)
+            verdict = await self._links.meters[name].errands.paying_for(judging)
         took_s = time.monotonic() - started_s
-        name = link.channel.peer.name
         if verdict == DRIFTED:
             self.cleared.pop(name, None)
         was_silent = verdict == SILENT
@@ -419,14 +419,17 @@ class DriftCheck:
         self, subject: _Subject, seat: int, link: Link, has_passed: bool
     ) -> str | None:
         """Asks on while there is doubt. Until a link has passed, any difference is cause for it."""
-        standing, until_s = subject.standings[seat], time.monotonic() + _FIRST_CHECK_S
         name, process, must_go_on = link.channel.peer.name, link.process, False
+        errands = self._links.meters[name].errands
+        await errands.turn()
+        standing, until_s = subject.standings[seat], time.monotonic() + _FIRST_CHECK_S
         # Version 0.5.0 also forgot a catch when another node was scored. It counts meanwhile.
         is_suspect = has_passed and bool(self._against(subject, seat, with_row=False))
         if is_suspect or (link.runs_plugin and self._owes_every_case(subject, seat, link)):
             subject.begin_sweep(seat, process, self._random, self.own_share)
         sweep = standing.sweep
         for _ in range(_MOST_ROUNDS + len(sweep.left)):
+            await errands.turn()
             is_over = self._links.by_name.get(name) is not link or subject.key not in self._subjects
             if self._links.pins.shown or is_over:
                 return UNCHECKED

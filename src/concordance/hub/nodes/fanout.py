@@ -244,13 +244,26 @@ class Fanout:
         if (flight := self._by_question.get(blocks.first_id)) is None:
             return
         batch, now_s, names = flight.batch, time.monotonic(), flight.batch.panel.names
-        if unheeded := self._links.unheeded():
+        if unheeded := self._links.unheeded() | self._held_back(names, blocks):
             counts = [names[seat] not in unheeded for seat in blocks.seats]
             lists: list[Any] = [[*compress(each, counts)] for each in blocks[2:]]
             blocks = Blocks(blocks.first_id, blocks.is_confirmed, *lists)
         self.admission.note_round_trip([names[seat] for seat in blocks.seats], now_s - batch.due_s)
         if blocks.seats and (step := batch.take_valid(blocks, now_s)) is not NOTHING:
             self._follow(flight, step, now_s)
+
+    def _held_back(self, names: Sequence[str], blocks: Blocks) -> set[str]:
+        """Puts each block behind any messages of its node that wait. Gives those nodes."""
+        if not self._links.board.holding:
+            return set()
+        linked = self._links.by_name
+        holding = self._links.board.holding.keys()
+        held = set()
+        for seat, supports in zip(blocks.seats, blocks.supports, strict=True):
+            if (link := linked.get(names[seat])) and link.channel in holding:
+                held.add(names[seat])
+                link.channel.hold([Replies(blocks.first_id, blocks.is_confirmed, [*supports])])
+        return held
 
     def _joined(self, messages: list[Any]) -> list[Any]:
         """The responses, with single replies in blocks that are as long as their batch allows."""

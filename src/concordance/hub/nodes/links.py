@@ -46,7 +46,7 @@ from concordance.wire.messages import (
     SnapshotFacts,
     Standing,
 )
-from concordance.wire.meter import Meter
+from concordance.wire.meter import Meters
 from concordance.wire.numbering import Numbering
 from concordance.wire.tls import Identity
 
@@ -146,8 +146,8 @@ class NodeLinks:
         self._catalogues = CatalogueSupply()
         self._pulls: deque[tuple[Channel, CataloguePull]] = deque()
         # By a node's name, or an applicant's key, so that an old ticket costs its node nothing.
-        self._meters = defaultdict[str | int | None, Meter](Meter)
-        self._unopened = defaultdict[str | int | None, list[Channel]](list)
+        self.meters = Meters()
+        self._unopened = defaultdict[str, list[Channel]](list)
         self._takeovers = defaultdict[str, Bucket](
             lambda: Bucket(1 / _TAKEOVER_EVERY_S, _TAKEOVERS)
         )
@@ -189,8 +189,8 @@ class NodeLinks:
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
-                elif told != before:
-                    self._announce_to(link.channel)
+            if told != before:
+                self._announce_to_all()
             if self.pins.may_ask and not could_ask:  # the links are of use only from now
                 could_ask, self._last_opened_s = True, time.monotonic()
             self.changes.notify()
@@ -319,14 +319,12 @@ class NodeLinks:
     ) -> None:
         """Tell every node, now and on linking. `fingerprints` are those that the epoch names."""
         self._announced, self._named_fingerprints = (activation, vouches), fingerprints
-        for link in self.by_name.values():
-            self._announce_to(link.channel)
+        self._announce_to_all()
 
     def say_erased(self, times_s: frozenset[int]) -> None:
         """Tells every node, now and on linking, when the erased answers were given."""
         self._erased_s = times_s
-        for link in self.by_name.values():
-            self._announce_to(link.channel)
+        self._announce_to_all()
 
     def give_away_name_key(self) -> None:
         """Lets nodes name the last callers. Call it only once no reply can count any more."""
@@ -378,9 +376,9 @@ class NodeLinks:
         self.check_revocation(peer := channel.peer)
         if peer.role == "hub":
             return
-        account = peer.key if peer.is_applying or peer.role != "node" else peer.name
-        self._meters[account].check_overhead(time.monotonic())
-        channel.meter, channel.board = self._meters[account], self.board
+        account = f"key {peer.key}" if peer.is_applying or peer.role != "node" else peer.name
+        self.meters[account].check_overhead(time.monotonic())
+        channel.meter, channel.board = self.meters[account], self.board
         waiting = [e for e in self._unopened[account] if not (e.version or e.close_reason)]
         if len(waiting) >= _MOST_UNOPENED:
             waiting.pop(0).close("dialled again before its hello")
@@ -394,7 +392,7 @@ class NodeLinks:
         if is_alive and not self._takeovers[name].take(time.monotonic()):
             self._copies_s[name] = time.monotonic()
             raise Violation(_SECOND_COPY)
-        self._meters[name].open_link(time.monotonic())
+        self.meters[name].open_link(time.monotonic())
         if name in self.by_name:
             self.by_name[name].channel.close("connected a second time")
             self.on_lost(name)
@@ -477,11 +475,16 @@ class NodeLinks:
         if link.channel.close_reason is None and self._objections_to(link) != link.objections:
             self._announce_to(link.channel)
 
+    def _announce_to_all(self) -> None:
+        for name, link in self.by_name.items():
+            if link.channel.close_reason is None:
+                self.meters[name].expect_news()
+                self._announce_to(link.channel)
+
     def _announce_to(self, channel: Channel, name_keys: tuple[bytes, ...] = ()) -> None:
         fingerprint = self._named_fingerprints.get(channel.peer.name, "")
         activation, vouches = self._announced
         may_vouch, mark, probe, pages = self.pins.announcement_to(channel.peer.name)
-        self._meters[channel.peer.name].expect_news()
         if pages.wanted_page:
             channel.allow(1, MAX_REMOVALS_BYTES, 0)
         orders = mark, probe, ordered_addresses(self._orders), *pages[:3]
