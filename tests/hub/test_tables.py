@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from concordance.epoch.codec import encode_calibration
 from concordance.epoch.record import Calibration, Mute
 from concordance.epoch.rule import EpochRule
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs import building
 from concordance.hub.epochs.building import Builder, code_digest, key_of
 from concordance.hub.epochs.table_files import TableFiles
@@ -161,6 +162,29 @@ def test_a_trial_gives_way_to_all_but_its_own_epoch(tmp_path, rival):
 
     is_building, hold = asyncio.Event(), Worker.hold
     with patch.object(Worker, "hold", lambda *given: is_building.set() or hold(*given)):
+        asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("work", ["an old table", "a reader's study", "the hub's own study"])
+def test_the_next_epochs_table_waits_for_no_other_work(tmp_path, work):
+    async def stuck(worker, *given):
+        if not is_stuck.is_set():
+            is_stuck.set()
+            await asyncio.sleep(3_600)
+        await hold(worker, *given)
+
+    async def scenario():
+        async with running(tmp_path) as tables, asyncio.timeout(60):
+            study = tables.study_for_a_reader if work == "a reader's study" else tables.study
+            old = Epoch(muting("down"), CALIBRATION)
+            other = tables.recall(old) if work == "an old table" else study(max, *old)
+            other = asyncio.create_task(other)
+            await is_stuck.wait()
+            assert (await tables.prepare(RECORD, CALIBRATION)).rule.exact
+            assert other.cancel()
+
+    is_stuck, hold = asyncio.Event(), Worker.hold
+    with patch.object(Worker, "hold", stuck):
         asyncio.run(scenario())
 
 

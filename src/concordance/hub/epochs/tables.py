@@ -1,7 +1,10 @@
 """Makes an epoch ready to answer, and is the hub's only cache of cutoff tables.
 
-All slow work on a calibration is done in one child process, one piece at a time. The tables of the
-epochs in use are also kept on disk.
+The hub's own slow work on a calibration is done in one child process, one piece at a time. The
+tables of the epochs in use are also kept on disk.
+
+The next epoch's table waits for nothing. If that child is at other work, it gets one of its own.
+Readers' work never uses either: it has a third, of lower priority, which ends with each piece.
 
 A *trial* builds the table of a muting that may not be worth saving. It gives way to a calibration
 or a new epoch, at once, since either would outdate it.
@@ -30,6 +33,22 @@ from concordance.hub.worker import Worker
 log = logging.getLogger(__name__)
 
 _DISK_CHECK_S = 10.0  # for room that has run short or come back
+_READERS_NICENESS = 15
+
+
+class _Spare:
+    """A child that lasts for one piece of work."""
+
+    def __init__(self, worker: Worker) -> None:
+        self._worker, self._working = worker, asyncio.Lock()
+
+    async def ask(
+        self, calibration: Calibration, method: Callable[..., Result], *arguments: object
+    ) -> Result:
+        """Calls a method of the calibration's `Builder`."""
+        async with self._working, aclosing(self._worker):
+            await self._worker.hold(Builder, PickleBuffer(await stored_form(calibration)))
+            return await self._worker.ask(method, *arguments)
 
 
 class Tables:
@@ -41,9 +60,12 @@ class Tables:
         self._in_use: dict[str, Built] = {}
         self._last: dict[str, Built] = {}  # a draft's, which its epoch will soon want
         self._ahead: dict[object, dict[str, Built]] = {}  # by whoever expects to propose them
+        self._recalled: dict[str, Built] = {}  # those of the last epoch that a reader wanted
         self._changes = Changes()
         self._worker = Worker()
         self._working = asyncio.Lock()
+        self._building = ""  # the key, if that is the work
+        self._urgent, self._for_readers = _Spare(Worker()), _Spare(Worker(_READERS_NICENESS))
         self._claims = 0
         self._trials: dict[asyncio.Task[EpochRule], str] = {}  # with their keys
         self._held: bytes | None = None  # the digest of the calibration that the child holds
@@ -66,11 +88,11 @@ class Tables:
         try:
             with self.claimed(sparing=key_of(record)):
                 built, is_new = await asyncio.gather(
-                    self._built(record, calibration), self.drift.include(record, calibration)
+                    self._built_now(record, calibration), self.drift.include(record, calibration)
                 )
                 self._in_use[key_of(record)] = built
                 for each in bridged:  # as a rule, they are in use already
-                    self._in_use[key_of(each.record)] = await self._built(*each)
+                    self._in_use[key_of(each.record)] = await self._built_now(*each)
                 earlier = [PreparedEpoch(*each, await self.rule(*each)) for each in bridged]
         except Exception as error:
             self.problem = f"cannot prepare epoch {record.number}: {error!r}"
@@ -102,14 +124,13 @@ class Tables:
         return (await self._built(record, calibration)).rule
 
     async def recall(self, epoch: Epoch, *bridged: Epoch) -> PreparedEpoch:
-        """Any epoch, to compute its answers again. Its tables stay until another is built."""
-        keys = [key_of(each.record) for each in (epoch, *bridged)]
-        found = {key: self._last[key] for key in keys if key in self._last}
-        prepared = []
+        """Any epoch, to compute its answers again. Its tables stay until others are wanted."""
+        keys, prepared = [key_of(each.record) for each in (epoch, *bridged)], []
         for key, each in zip(keys, (epoch, *bridged), strict=True):
-            found[key] = found.get(key) or await self._built(*each)
-            prepared.append((*each, found[key].rule))
-        self._last |= {key: built for key, built in found.items() if key not in self._in_use}
+            if not (built := self._at_hand(key)):
+                self._recalled = {e: self._recalled[e] for e in self._recalled.keys() & keys}
+                built = self._recalled[key] = await self._made(*each, self._for_readers)
+            prepared.append((*each, built.rule))
         return PreparedEpoch(*prepared[0], earlier=[PreparedEpoch(*e) for e in prepared[1:]])
 
     async def trial(self, draft: EpochRecord, calibration: Calibration) -> EpochRule | None:
@@ -139,7 +160,7 @@ class Tables:
         self._ahead.pop(owner, None)
 
     def _at_hand(self, key: str) -> Built | None:
-        stores = self._in_use, self._last, *self._ahead.values()
+        stores = self._in_use, self._last, self._recalled, *self._ahead.values()
         return next((each[key] for each in stores if key in each), None)
 
     @contextmanager
@@ -177,6 +198,18 @@ class Tables:
             await self._hold(calibration, record.calibration_digest)
             return await self._worker.ask(Builder.apply, function, record, *rest)
 
+    async def study_for_a_reader(
+        self, function: Callable[..., Result], record: EpochRecord, calibration: Calibration
+    ) -> Result:
+        """As `study`, but it holds up no epoch."""
+        return await self._for_readers.ask(calibration, Builder.apply, function, record)
+
+    async def _built_now(self, record: EpochRecord, calibration: Calibration) -> Built:
+        key = key_of(record)
+        if self._working.locked() and key != self._building and not self._at_hand(key):
+            return await self._made(record, calibration, self._urgent)
+        return await self._built(record, calibration)
+
     async def _built(self, record: EpochRecord, calibration: Calibration) -> Built:
         key = key_of(record)
         if built := self._at_hand(key):
@@ -184,16 +217,29 @@ class Tables:
         async with self._working:
             if built := self._at_hand(key):
                 return built
-            self._last, started_s = {}, time.monotonic()
-            if built := await asyncio.to_thread(self._files.read, key):
-                log.info("read a cutoff table in %.1f s", time.monotonic() - started_s)
-            else:
-                await self._hold(calibration, record.calibration_digest)
-                built = await self._worker.ask(Builder.build, record)
-                self.build_s = time.monotonic() - started_s
-                log.info("built a cutoff table in %.1f s", self.build_s)
+            self._last, self._building = {}, key
+            try:
+                built = await self._made(record, calibration)
+            finally:
+                self._building = ""
             self._last = {key: built}
             return built
+
+    async def _made(
+        self, record: EpochRecord, calibration: Calibration, spare: _Spare | None = None
+    ) -> Built:
+        started_s = time.monotonic()
+        if built := await asyncio.to_thread(self._files.read, key_of(record)):
+            log.info("read a cutoff table in %.1f s", time.monotonic() - started_s)
+            return built
+        if spare:
+            built = await spare.ask(calibration, Builder.build, record)
+        else:
+            await self._hold(calibration, record.calibration_digest)
+            built = await self._worker.ask(Builder.build, record)
+            self.build_s = time.monotonic() - started_s
+        log.info("built a cutoff table in %.1f s", time.monotonic() - started_s)
+        return built
 
     async def _hold(self, calibration: Calibration, digest: bytes | None) -> bytes:
         if digest is None or digest != self._held or not self._worker.is_holding:

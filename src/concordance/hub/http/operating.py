@@ -33,6 +33,7 @@ from concordance.hub.http.bodies import (
     read_body,
     service_in,
 )
+from concordance.hub.http.inquiries import Inquiries
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import status_of
 from concordance.hub.ledger.addresses import moving, unordered
@@ -61,6 +62,7 @@ class Operating:
         self._downloads = WeakValueDictionary[bytes, Response]()  # calibrations that are being read
         self._encoding = asyncio.Lock()
         self._giving = hub.giving
+        self._quick, self._slow = Inquiries(), Inquiries()
 
     async def calibrate(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/calibrations. It replies only when the calibration has ended."""
@@ -236,8 +238,12 @@ class Operating:
 
     async def cases(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/epochs/N/cases: the labelled cases, with the ids that remove them."""
-        record, calibration = await self._epoch(request)
-        cases = await self._hub.epochs.tables.study(stored_cases.listed, record, calibration)
+        work = partial(self._cases, request)
+        return await self._slow.run(caller.name, request.head.path, work, request.caller.has_left)
+
+    async def _cases(self, request: ReceivedRequest) -> Response:
+        record, calibration = epoch = await self._epoch(request)
+        cases = await self._hub.epochs.tables.study_for_a_reader(stored_cases.listed, *epoch)
         made_in = await self._hub.epochs.first_to_use(record)
         if gone := removals.brought_back(calibration, made_in, self._hub.links.pins.removed_cases):
             cases = [replace(each, is_removed=each.id in gone) for each in cases]
@@ -275,7 +281,10 @@ class Operating:
     async def explain(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """POST /v1/explanations: computes an audit entry's set again, on any hub."""
         entry = await read_body(request, api.AuditEntry, _MAX_ENTRY_BYTES)
-        return as_json(await explain(self._hub.epochs, entry))
+        epochs, subject = self._hub.epochs, (entry.epoch, entry.service)
+        is_in_use = epochs.active and epochs.active.record.number == entry.epoch
+        line, work = self._quick if is_in_use else self._slow, partial(explain, epochs, entry)
+        return as_json(await line.run(caller.name, subject, work, request.caller.has_left))
 
     async def quarantine(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/quarantines/NAME. Going past the budget needs `force`."""
