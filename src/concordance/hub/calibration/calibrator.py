@@ -45,6 +45,7 @@ from concordance.hub.cases import removals
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import epoch_seen
+from concordance.hub.epochs.lifecycle import Misfit
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.guide.pulling import Puller
@@ -138,12 +139,11 @@ class Calibrator:
             known = await epoch_seen(self._epochs, seen, first)
             if not request.trial:
                 self._epochs.require_majority()
-            for _ in range(_MAX_STARTS):
+            for start in range(_MAX_STARTS):
                 try:
                     plan = await self._planner.plan(request, read, first, newest)
-                    return await self._calibrate(
-                        plan._replace(seen=known), self.progress, abandoned
-                    )
+                    plan = plan._replace(seen=known, is_restart=start > 0)
+                    return await self._calibrate(plan, self.progress, abandoned)
                 except Outdated:
                     log.info("the cases or settings have changed meanwhile; starting again")
                     newest = await self._epochs.newest()
@@ -280,12 +280,20 @@ class Calibrator:
                 draft = await stack.enter_async_context(
                     self._draft(plan, scope, progress, abandoned)
                 )
-                followers = []
-                for name in await self._followers(plan, scope.outline):
-                    following = self._every[name]._follow(plan, scope, progress, abandoned)
-                    with in_service(name):
-                        followers.append(await stack.enter_async_context(following))
-                report = await self._proposer.propose(draft, followers)
+                followers, report = dict[str, Draft](), None
+                names = await self._followers(plan, scope.outline)
+                while report is None:
+                    for name in names:
+                        following = self._every[name]._follow(plan, scope, progress, abandoned)
+                        with in_service(name):
+                            followers[name] = await stack.enter_async_context(following)
+                    try:
+                        report = await self._proposer.propose(draft, [*followers.values()])
+                    except Misfit:  # as when a liar is taken back, which every service follows
+                        names = await self._followers(plan, scope.outline)
+                        names = [e for e in names if plan.is_restart and e not in followers]
+                        if not names:
+                            raise Outdated from None
             except HeldBack as refusal:
                 if plan.parent:
                     self._held_back = plan.parent.record.calibration_digest, str(refusal)
@@ -335,6 +343,7 @@ class Calibrator:
         plan = await self._planner.plan(
             request, read, newest, newest, led.returning, following=led.outline
         )
+        plan = plan._replace(is_restart=leader.is_restart)
         await self._clear(plan)
         rows = None
         if self._may_keep_rows(plan):

@@ -20,6 +20,8 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import (
     calibrated,
     differs_only_in_scores,
+    epoch_seen,
+    liars_could_cause,
     refuse_if_calibrated_since,
 )
 from concordance.hub.epochs.lifecycle import of_services
@@ -67,7 +69,8 @@ async def go_back(
     async with AsyncExitStack() as stack:
         for each in undoings:
             epochs.tables.drift.brings_back(*each.old)
-            await stack.enter_async_context(catalogue_prepared(links, each.panel, abandoned, ()))
+            prepared = catalogue_prepared(links, each.panel, abandoned, each.panel.names)
+            await stack.enter_async_context(prepared)
         outcomes = await epochs.whole.propose_all(of_services(changes), is_written.set)
     saved, is_acknowledged, _ = outcomes[record.service]
     rule = await epochs.tables.rule(saved, calibration)
@@ -119,7 +122,10 @@ class _Undoing:
             require_caller(abandoned)
         elif calibrated(newest.record) == calibrated(record):  # another hub has built on it
             return newest
-        await refuse_if_calibrated_since(self._epochs, self._seen, newest.record)
+        if await asyncio.to_thread(liars_could_cause, self._first, newest):
+            await epoch_seen(self._epochs, self._seen, newest)  # which refuses an operator's
+        else:
+            await refuse_if_calibrated_since(self._epochs, self._seen, newest.record)
         mutes = Mutes.of(newest.record).among(self.panel.names)
         mutes = mutes.releasing([each.name for each in mutes.muted if each.cause == "down"])
         down = {each.name for each in record.muted if each.cause == "down"}

@@ -29,6 +29,7 @@ from concordance.hub.cases.plan import CalibrationPlan, questions_for
 from concordance.hub.cases.windows import best_windows
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
+from concordance.hub.epochs.late_requests import liars_could_cause
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
 from concordance.hub.ledger.confirmations import ConfirmationStore
@@ -71,6 +72,7 @@ class Plan(NamedTuple):
     seen: Epoch | None  # the newest that the request's sender knew of
     promotes: bool = False  # it is the hubs' own try to prove the epoch on confirmed cases
     following: EpochRecord | None = None  # another service's outline, whose members it takes
+    is_restart: bool = False  # its request has given way once, so liars get no further say
 
     @property
     def keeps_settings(self) -> bool:
@@ -251,6 +253,10 @@ class Planner:
             return
         if previous and newest.record.last_change <= previous.number < newest.record.number:
             return  # only other services have changed
+        if plan.is_restart and plan.parent:
+            is_by_liars: bool = await asyncio.to_thread(liars_could_cause, plan.parent, newest)
+            if is_by_liars:
+                return
         is_other = previous and previous.calibration_digest != newest.record.calibration_digest
         if is_other and (plan.returning or plan.request.if_changed):  # it may have kept rows
             raise Outdated

@@ -6,13 +6,13 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractContextManager, asynccontextmanager, nullcontext
 
 from concordance.hub.calibration.fitting import Fit, Fitting
-from concordance.hub.calibration.planning import Outdated, Plan, Planner, without_replies
+from concordance.hub.calibration.planning import Plan, Planner, without_replies
 from concordance.hub.calibration.scores import Scores
 from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases import confirmed_cases, removals
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.late_requests import refuse_to_undo
-from concordance.hub.epochs.lifecycle import Misfit, of_services
+from concordance.hub.epochs.lifecycle import of_services
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal, explained_by
@@ -67,16 +67,13 @@ class Proposer:
         self._epochs, self._links = epochs, links
 
     async def propose(self, draft: Draft, followers: Sequence[Draft] = ()) -> CalibrationReport:
-        """Saves all of them in one epoch, or raises `Outdated`."""
+        """Saves all of them in one epoch, or raises `Outdated` or `Misfit`."""
         if draft.plan.request.trial:
             await draft.change(await self._epochs.newest())
             return await draft.report()
         change = of_services({each.service: each.change for each in (draft, *followers)})
         async with self._noting_removals(draft.plan) as on_written:
-            try:
-                outcome = (await self._epochs.whole.propose_all(change, on_written))[draft.service]
-            except Misfit:
-                raise Outdated from None
+            outcome = (await self._epochs.whole.propose_all(change, on_written))[draft.service]
         report = await draft.report()
         for each in followers:
             size = (await each.report()).expected_set_size or 0

@@ -93,7 +93,8 @@ class Scorer:
         terms = panel, highest_per_s, progress, abandoned, floor_per_s
         scoring = Scoring(self._links, self._fanout, *terms)
         teaching = Teaching(self._tables, self._shown, self._puller, plan._replace(outline=outline))
-        given_up = panel.names if returning else given_up_on(previous)
+        is_new = not plan.parent or plan.parent.calibration.catalogue != panel.catalogue
+        given_up = given_up_on(previous) if is_new and not plan.is_restart else panel.names
         prepared = catalogue_prepared(self._links, panel, abandoned, given_up)
         async with prepared as fitting, AsyncExitStack() as rest:
             scoring.leave_behind(fitting)

@@ -92,6 +92,26 @@ def differs_only_in_scores(one: Epoch, other: Epoch) -> bool:
     return next(chosen) == next(chosen)
 
 
+def liars_could_cause(before: Epoch, after: Epoch) -> bool:
+    """Whether it differs only in mutings, and in up to a budget of members' scorers or suspension.
+
+    Liars can have hubs make such epochs again and again. A request that is saved over one leaves
+    things as if it had come first, and the hubs then take those members back again.
+    """
+    old, new = before.record, after.record
+    changed = {each.name for each in set(old.members) ^ set(new.members)}
+    if len(changed | set(old.suspended) ^ set(new.suspended)) > old.budget:
+        return False
+    return _fixed(before) == _fixed(after) and differs_only_in_scores(before, after)
+
+
+def _fixed(epoch: Epoch) -> tuple[object, ...]:
+    record, calibration = epoch
+    frozen_ms = [each and each.frozen_ms for each in (calibration.guide, calibration.successor)]
+    names = [each.name for each in record.members]
+    return names, record.budget, record.alpha, frozen_ms, calibration.history.heeded
+
+
 def _choices(epoch: Epoch) -> dict[str, object]:
     record, calibration = epoch
     period = record.confirmed
