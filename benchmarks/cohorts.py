@@ -10,6 +10,12 @@ from the epoch's own rule. The short cases are the last labelled ones, cut.
     covered   with nobody lying, and then while a budget of liars hide the answer
     attacked  the mean size while those liars and the usual few missing nodes give whole votes
     long      the whole questions of 20 words or more
+    pasted    the cut ones in a paragraph of HTML
+    repeated  the cut ones, four times over
+    normals   the cut ones, with eight normal results
+    denials   the cut ones, with another patient's clauses denied
+    filler    the cut ones, with two sentences that say nothing of the patient
+    coded     the whole ones, with a made-up code for each clause
 """
 
 import argparse
@@ -17,6 +23,7 @@ import random
 import re
 import tempfile
 import time
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -25,7 +32,6 @@ from msgspec.structs import replace
 from concordance.epoch.cohorts import cohorts_for, whole_cases
 from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.epoch.rule import EpochRule
-from concordance.epoch.shapes import shape_of
 from concordance.files.catalogue import read_catalogue
 from concordance.hub.muting.ramps import fewest_to_choose
 from concordance.lab.first_epoch import ALPHA, first_epoch
@@ -41,15 +47,50 @@ from concordance.node.scorer import OpenScorer
 from concordance.node.search.scorer import open_scorer
 from concordance.wire.catalogue import Catalogue
 
-MOST_ASKED = 3000
+MOST_ASKED, MOST_PADDED = 3000, 1000
+STYLE = "margin: 0in 0in 8pt; line-height: 107%; font-size: 11pt; font-family: Calibri, sans-serif"
+NORMALS = (
+    "Heart rate 72, temperature 36.8 C, sodium 140 mmol/L, potassium 4.2 mmol/L, CRP 2 mg/L, "
+    "respiratory rate 14, platelets 250 x10^9/L, glucose 5.0 mmol/L."
+)
+FILLER = "Seen in the clinic today for a second opinion. Please advise on the next steps. Thanks."
+
+
+def clauses_of(case: CalibrationQuestion) -> list[str]:
+    """Those before any denial."""
+    told = re.split(r"\. (?:[Nn]o|Denies|-ve|Negative)\b", case.question)[0]
+    return [each for each in re.split(r"[,.]\s*| and ", told) if each]
 
 
 def cut(case: CalibrationQuestion, dice: random.Random) -> CalibrationQuestion:
-    """Some of the clauses before any denial."""
-    told = re.split(r"\. (?:No|Denies|-ve|Negative)\b", case.question)[0]
-    clauses = [each for each in re.split(r"[,.]\s*| and ", told) if each]
+    """Some of its clauses."""
+    clauses = clauses_of(case)
     kept = dice.sample(clauses, min(len(clauses), dice.randint(2, 5)))
     return replace(case, question=", ".join(kept))
+
+
+def padded(whole: list, short: list, dice: random.Random) -> dict[str, list]:
+    """Questions that look longer than they tell."""
+
+    def codes(case: CalibrationQuestion) -> str:
+        return ", ".join(f"X:{zlib.crc32(e.lower().encode()) % 10**7:07}" for e in clauses_of(case))
+
+    def denied(text: str) -> str:
+        others = [each for case in dice.sample(whole, 3) for each in clauses_of(case)]
+        return f"{text}. " + " ".join(f"No {each}." for each in others[:8] if each not in text)
+
+    ways = {
+        "pasted": lambda text: f'<p class="MsoNormal" style="{STYLE}">{text}</p>',
+        "repeated": lambda text: ". ".join([text] * 4),
+        "normals": lambda text: f"{text}. {NORMALS}",
+        "denials": denied,
+        "filler": lambda text: f"{text}. {FILLER}",
+    }
+    short = short[:MOST_PADDED]
+    kinds = {
+        name: [replace(e, question=way(e.question)) for e in short] for name, way in ways.items()
+    }
+    return kinds | {"coded": [replace(e, question=codes(e)) for e in whole[:MOST_PADDED]]}
 
 
 def score(corpus: Path, out: Path, catalogue: Catalogue, parts: dict, floor: int) -> None:
@@ -69,6 +110,7 @@ def record_scores(options: argparse.Namespace) -> None:
     parts = {e: read_labelled(options.workload / f"{e}.jsonl", (), catalogue) for e in PARTS}
     parts["heldout"], dice = parts["heldout"][:MOST_ASKED], random.Random(options.seed)
     parts |= {f"short-{name}": [cut(e, dice) for e in parts[name][-MOST_ASKED:]] for name in PARTS}
+    parts |= padded(parts["heldout"], parts["short-heldout"], dice)
     terms = options.scores, catalogue, parts, options.min_patients
     tasks = [(each, *terms) for each in find_corpora(options.workload)]
     in_parallel(score, tasks, lambda done, total: None, options.jobs)
@@ -108,7 +150,8 @@ def main() -> None:
     budget = default_budget(nodes)
     liars = random.Random(options.seed).sample(range(nodes), budget + slack_of(budget))
     kinds = {"whole": parts["heldout"], "short": parts["short-heldout"]}
-    kinds["long"] = [each for each in kinds["whole"] if shape_of(each.asked.question).length >= 20]
+    kinds["long"] = [each for each in kinds["whole"] if len(each.asked.question.split()) >= 20]
+    kinds |= {name: part for name, part in parts.items() if not name.endswith(PARTS)}
     print("short cases | cohorts | s | questions | refused | covered | size | attacked")
     for count in (0, *options.short):
         cases = [*parts["calibration"], *parts["short-calibration"][::-1][:count]]

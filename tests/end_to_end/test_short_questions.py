@@ -36,5 +36,5 @@ def test_p1_a_question_far_shorter_than_typed_cases_is_refused(shared_cluster):
     shortest = min(labelled(shared_cluster), key=lambda each: len(each.question.split()))
     with Client.from_profile(shared_cluster.profile) as client:
         assert client.ask(shortest.question, shortest.candidates).epoch
-        with pytest.raises(NotProven, match="too short: it has 3 words"):
+        with pytest.raises(NotProven, match="too short: it has 2 scored words"):
             client.ask("fever and cough", shortest.candidates)

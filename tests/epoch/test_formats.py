@@ -144,7 +144,7 @@ def test_the_newest_format_is_saved_only_once_every_linked_hub_reads_it(tmp_path
     async def main(world):
         hub, calibration = world.hubs[0], make_calibration("old")
         draft = replace(make_draft(calibration, world.members, world.budget), format_version=5)
-        await world.until(lambda: hub.epochs.older_hubs == ["hub-2"])
+        await world.until(lambda: hub.epochs.older_hubs() == ["hub-2"])
 
         async def as_stored(newest):
             return Epoch(draft, calibration)
@@ -157,7 +157,7 @@ def test_the_newest_format_is_saved_only_once_every_linked_hub_reads_it(tmp_path
         assert await world.agreed() == muting
         older.clear()
         await world.hubs[2].restart()
-        await world.until(lambda: not hub.epochs.older_hubs)
+        await world.until(lambda: not hub.epochs.older_hubs())
         assert (await hub.calibrate()).record.format_version == FORMAT_VERSION
 
     simulate(main, tmp_path)

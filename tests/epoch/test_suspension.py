@@ -65,7 +65,7 @@ def test_no_rule_is_saved_that_would_count_no_more_than_the_liars():
 def test_only_the_newest_format_holds_a_suspension_or_a_reserve():
     for change in {"suspended": ("h00",)}, {"reserve": 0.025}:
         record = replace(FORTY, format_version=5, **change)
-        assert record.needs_newest_format
+        assert record.format_needed > 5
         assert decode_record(record.stored) == replace(record, format_version=6)
 
 

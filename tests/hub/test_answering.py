@@ -28,6 +28,8 @@ ANY_TEXT = Cohort("text", 1, None, 50, 199, 1)
 
 
 class EmptySets:
+    known = SimpleNamespace(lacking=lambda question, place: None)
+
     def place_for(self, question, listed):
         return 0
 

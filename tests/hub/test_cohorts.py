@@ -18,12 +18,14 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.muting.ramps import choices
 from concordance.hub.muting.tuning import tuned
 from concordance.reading.findings import Finding, as_question
+from concordance.reading.questions import READER
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.cohorts import nearest_place, place_of
 from tests.hub.clinic import Clinic, replies_to
 from tests.hub.made_up_epochs import CATALOGUE, open_question, record_for
 
 FEWEST = 199
+WORDS = [f"w{n}" for n in range(999)]
 
 
 def typed(words):
@@ -31,7 +33,7 @@ def typed(words):
 
 
 def coded(count):
-    return as_question([Finding(f"sign {n}") for n in range(count)])
+    return as_question([Finding(each) for each in WORDS[:count]])
 
 
 def ranges(lengths):
@@ -84,7 +86,7 @@ def test_p1_every_cohort_has_its_cases_and_none_rests_on_an_easier_kind(counts):
     ]
     cohorts, shapes = (
         cohorts_for(cases, FEWEST),
-        [shape_of(e.question, e.candidates) for e in cases],
+        [shape_of(e.question, e.candidates, READER) for e in cases],
     )
     whole = whole_cases(cohorts, cases, 250)
     most = max(sum(each.form == form for each in shapes) for form in ("text", "findings"))
@@ -102,9 +104,9 @@ def mean_size(clinic, words):
     record, stored = clinic.epochs[-1]
     rule, texts = EpochRule(record, stored, 1), tuple(stored.catalogue.texts)
     asked = [each.question for each in Clinic(9, words=words).patients(300)]
-    return np.mean(
-        [len(rule.proven_for(e).decide(replies_to(e, texts), len(texts))) for e in asked]
-    )
+    rules = {each: own for each in asked if (own := rule.proven_for(each))}
+    assert len(rules) >= 0.97 * len(asked)  # a few have too few known words
+    return np.mean([len(own.decide(replies_to(e, texts), len(texts))) for e, own in rules.items()])
 
 
 @pytest.mark.parametrize("short", [50, 250, 1_000])
@@ -136,9 +138,11 @@ def test_p1_no_form_borrows_the_proof_of_another():
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     assert [each.cases for each in record.cohorts] == [300, 250]
     assert not any(lack_of_proof(epoch, each) for each in (typed(50), coded(7)))
-    assert "another form" in lack_of_proof(epoch, as_question([Finding(code="R50.9")] * 6))
-    assert "too short: it has 2 findings" in lack_of_proof(epoch, coded(2))
-    assert "too short: it has 4 words" in lack_of_proof(epoch, "chest pain and fever")
+    assert "another form" in lack_of_proof(
+        epoch, as_question([Finding(code=f"R5{n}") for n in range(6)])
+    )
+    assert "too short: it has 2 scored words in findings" in lack_of_proof(epoch, coded(2))
+    assert "too short: it has 3 scored words" in lack_of_proof(epoch, "chest pain and fever")
 
 
 @pytest.mark.parametrize("are_worded", [True, False])
@@ -147,8 +151,8 @@ def test_p1_bare_codes_and_worded_findings_prove_nothing_for_each_other(are_word
 
     def asked(like, unlike):
         worded, bare = (like, unlike) if are_worded else (unlike, like)
-        findings = [Finding(f"sign {n}", code=f"HP:{n}") for n in range(worded)]
-        return as_question(findings + [Finding(code=f"HP:9{n}") for n in range(bare)])
+        findings = [Finding(WORDS[n], code=f"C{n}") for n in range(worded)]
+        return as_question(findings + [Finding(code=f"C9{n}") for n in range(bare)])
 
     dice = np.random.default_rng(0)
     scored = (open_question(dice, 0) for _ in range(300))
@@ -160,32 +164,28 @@ def test_p1_bare_codes_and_worded_findings_prove_nothing_for_each_other(are_word
     assert "too short: it has 4" in str(lack_of_proof(epoch, asked(4, 2)))
 
 
-@pytest.mark.parametrize("foreign_cases", [0, 250])
-def test_p1_words_that_the_hub_leaves_unread_borrow_no_proof(foreign_cases):
-    """The built-in scorer never sees them, though a plug-in may know their language."""
-    dice, foreign = np.random.default_rng(0), f"{typed(18)}, sin rash"
-    cutoff = (
-        replace(scored := open_question(dice, 0), asked=replace(scored.asked, question=each))
-        for each in [typed(20)] * 300 + [foreign] * foreign_cases
-    )
+def test_p1_words_that_the_hub_leaves_unread_borrow_no_proof():
+    """The built-in scorer never sees them."""
+    dice = np.random.default_rng(0)
+    scored = (open_question(dice, 0) for _ in range(300))
+    cutoff = (replace(e, asked=replace(e.asked, question=typed(20))) for e in scored)
     record = record_for(calibration := Calibration(tuple(cutoff), catalogue=CATALOGUE))
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     assert not lack_of_proof(epoch, f"{typed(20)}. Kein Fieber.")
     assert "too short: it has 12" in str(lack_of_proof(epoch, f"{typed(12)}. Kein {typed(9)}."))
-    for each in foreign, f"{typed(20)}, Ø fever":
-        assert ("could not be read" in str(lack_of_proof(epoch, each))) == (not foreign_cases)
-        assert not foreign_cases or epoch.rule.place_for(each) == 1
+    for each in f"{typed(18)}, sin rash", f"{typed(20)}, Ø fever":
+        assert "nothing in the question can be scored" in str(lack_of_proof(epoch, each))
 
 
 @pytest.mark.parametrize(
     "padding",
     [
         *([Finding(f"gout {n}", mark) for n in range(9)] for mark in ("sought", "relative")),
-        [Finding("sign 0"), Finding("Sign 0"), Finding("sign 0", code="HP:1")] * 3,
+        [Finding("w0"), Finding("W0"), Finding("w0", code="HP:1")] * 3,
     ],
 )
 def test_p1_findings_that_tell_nodes_nothing_make_no_question_longer(padding):
-    signs = [Finding(f"sign {n}", "absent" if n % 2 else "present") for n in range(6)]
+    signs = [Finding(WORDS[n], "absent" if n % 2 else "present") for n in range(6)]
     dice = np.random.default_rng(0)
     scored = (open_question(dice, 0) for _ in range(300))
     cutoff = (replace(e, asked=replace(e.asked, question=as_question(signs))) for e in scored)
@@ -193,7 +193,7 @@ def test_p1_findings_that_tell_nodes_nothing_make_no_question_longer(padding):
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     assert not lack_of_proof(epoch, as_question(signs + padding))
     assert "too short: it has 2" in str(lack_of_proof(epoch, as_question(signs[:2] + padding)))
-    assert "too short" in str(lack_of_proof(epoch, as_question(padding)))
+    assert lack_of_proof(epoch, as_question(padding))
 
 
 def test_p1_each_cohort_pays_for_its_own_ramp_and_for_the_whole_charge():

@@ -19,6 +19,7 @@ from msgspec.structs import asdict, replace
 from concordance.epoch.older_history import with_older_history
 from concordance.epoch.record import (
     FORMAT_VERSION,
+    OF_0_7_0,
     Calibration,
     CalibrationQuestion,
     EpochRecord,
@@ -66,7 +67,8 @@ def decode_record(data: bytes) -> EpochRecord:
 
 def stored_together(records: Sequence[EpochRecord]) -> dict[str, EpochRecord]:
     """The records of one epoch, each with the bytes of all. The others are a field of the first."""
-    first, *others = (replace(each, format_version=FORMAT_VERSION) for each in records)
+    version = max(OF_0_7_0, *(each.format_needed for each in records))
+    first, *others = (replace(each, format_version=version) for each in records)
     if not others:
         return {first.service: records[0]}
     return decode_records(_encode(asdict(first) | {"others": others}))

@@ -26,15 +26,16 @@ from msgspec.structs import replace
 
 from concordance.epoch.labelled_sample import cases_to_sample
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord, ScoredQuestion
-from concordance.epoch.shapes import shape_of
-from concordance.wire.cohorts import Cohort, Shape
+from concordance.epoch.shapes import shape_of_case
+from concordance.reading.questions import READER
+from concordance.wire.cohorts import Cohort
 
 LADDER = (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32, 40, 48, 64, 80, 96, 128)
 
 _WIDEST = 8  # times, from a cohort's shortest question to its long cases
 _LONG_CASES, _LONG_SHARE = 200, 10  # those are so many of the longest, or a tenth if that is fewer
 _MOST_LEAN = 0.04  # the share under half of the median, less that over twice it
-_CASES_TO_A_STRAY = 100
+CASES_TO_A_STRAY = 100
 _SPILLING_SHARE = 0.1  # of a cohort's cases, in the rung below it
 # Shorter lists get a cohort of their own once they are much shorter, or have many more cases.
 _LIST_RATIO, _CASES_RATIO = 1.25, 1.5
@@ -43,21 +44,22 @@ _FEWEST_WHOLE = 128  # of a cohort's cases, from whose whole replies its ramp is
 
 
 def cohorts_for(
-    cases: Sequence[CalibrationQuestion], fewest: int, fewest_words: int = 0
+    cases: Sequence[CalibrationQuestion], fewest: int, fewest_words: int = 0, reader: str = READER
 ) -> tuple[Cohort, ...]:
     """Each has `fewest` cases, unless no form has as many. The first is the epoch's *main* one.
 
     That is the one with the longest questions, unless another has over twice its cases.
     Under `fewest_words`, the cases are no fair sample.
     """
-    shapes = [shape_of(each.as_read, each.candidates) for each in cases]
+    shapes = [shape_of_case(each, reader) for each in cases]
     forms = Counter(each.form for each in shapes).most_common()
     fewest, cohorts = min(fewest, forms[0][1]), list[Cohort]()
     for form, _ in forms:
         lengths = sorted(each.length for each in shapes if each.form == form)
         for shortest, longest in _ranges(lengths, fewest, fewest_words if form == "text" else 0):
             below = bisect_right(lengths, longest or lengths[-1])
-            span = Cohort(form, shortest, longest, 0, 0, min(shortest, lengths[below - fewest]))
+            cases_from = min(shortest, lengths[below - fewest])
+            span = Cohort(form, shortest, longest, 0, 0, cases_from, reader)
             cohorts += _by_list(span, sorted(e.listed for e in shapes if span.rests_on(e)), fewest)
     most = max(each.cases for each in cohorts)
     main = next(each for each in cohorts if 2 * each.cases >= most)
@@ -88,7 +90,7 @@ def _end_of_range(lengths: Sequence[int], fewest: int) -> int:
         if taken >= min(fewest, left) and (is_gap or is_other_kind):
             break
         end = rung
-        if _CASES_TO_A_STRAY * lean <= len(own) or taken < fewest:
+        if CASES_TO_A_STRAY * lean <= len(own) or taken < fewest:
             balanced = rung
     return (
         _past_any_spill(lengths, balanced, fewest) if bisect_left(lengths, end) >= fewest else end
@@ -112,7 +114,7 @@ def _lowest_rung(lengths: Sequence[int]) -> int:
 def _shortest_like(lengths: Sequence[int], start: int = 0) -> int:
     """The rung that lets by questions like the cases from `start` on, if shorter only by chance."""
     own = lengths[bisect_left(lengths, start) :]
-    short, usual = own[len(own) // _CASES_TO_A_STRAY], own[len(own) // 2]
+    short, usual = own[len(own) // CASES_TO_A_STRAY], own[len(own) // 2]
     limit = max(2 * short - usual, 3 * short // 4)
     nearest = min((e for e in LADDER if e <= short), key=lambda e: abs(e - limit), default=1)
     return max(nearest, _lowest_rung(lengths))
@@ -144,7 +146,8 @@ def cohorts_of(record: EpochRecord, calibration: Calibration) -> tuple[Cohort, .
     if record.guide != "used" or not calibration.guide:
         return cohorts
     teachers = set(calibration.guide.teachers)  # they set no bar, and may be all the short cases
-    shapes = [_shape(each) for each in calibration.cutoff if each.asked.id not in teachers]
+    others = (each.asked for each in calibration.cutoff if each.asked.id not in teachers)
+    shapes = [shape_of_case(each, cohorts[0].reader) for each in others]
 
     def narrowed(cohort: Cohort) -> Cohort:
         lengths = sorted(each.length for each in shapes if cohort.rests_on(each))
@@ -154,7 +157,7 @@ def cohorts_of(record: EpochRecord, calibration: Calibration) -> tuple[Cohort, .
 
 
 def _of_bands(record: EpochRecord, calibration: Calibration) -> tuple[Cohort, ...]:
-    shapes = list(map(_shape, calibration.cutoff))
+    shapes = [shape_of_case(each.asked, None) for each in calibration.cutoff]
     lengths = sorted(each.length for each in shapes)
     shortest = max(_shortest_like(lengths), calibration.history.fewest_words)
     lists = [(each.longest, each.questions) for each in record.bands]
@@ -162,15 +165,16 @@ def _of_bands(record: EpochRecord, calibration: Calibration) -> tuple[Cohort, ..
     return tuple(Cohort("text", shortest, None, *each, cases_from=0) for each in lists)
 
 
-def _shape(case: ScoredQuestion) -> Shape:
-    return shape_of(case.asked.as_read, case.asked.candidates)
+def sets_cutoffs(case: ScoredQuestion, cohort: Cohort) -> bool:
+    """Whether the cohort rests on this case."""
+    return cohort.rests_on(shape_of_case(case.asked, cohort.reader))
 
 
 def within(cohort: Cohort, calibration: Calibration) -> Calibration:
     """The calibration with only the cases on which this cohort rests."""
 
     def own(cases: Iterable[ScoredQuestion]) -> tuple[ScoredQuestion, ...]:
-        return tuple([each for each in cases if cohort.rests_on(_shape(each))])
+        return tuple([each for each in cases if sets_cutoffs(each, cohort)])
 
     return replace(calibration, cutoff=own(calibration.cutoff), extra=own(calibration.extra))
 
@@ -185,9 +189,8 @@ def whole_cases(
 ) -> set[int]:
     """Those whose whole replies a calibration keeps. Each cohort has its share, however few."""
     step, whole = cases_to_sample(len(cases), nodes).step, set[int]()
-    shapes = [shape_of(each.as_read, each.candidates) for each in cases]
     for cohort in cohorts:
-        own = [at for at, each in enumerate(shapes) if cohort.rests_on(each)]
+        own = [at for at, e in enumerate(cases) if cohort.rests_on(shape_of_case(e, cohort.reader))]
         spread = own[:: min(step, len(own) // _FEWEST_WHOLE + 1)]
         if len(whole.intersection(own)) < _NEARLY_ALL * len(spread):  # lists' cohorts overlap
             whole.update(spread)

@@ -16,12 +16,13 @@ import msgspec
 from concordance.epoch.guide import Guide
 from concordance.merge.levels import SILENT, levels_at
 from concordance.merge.ramps import Ramp, Steps, capped, whole_from
-from concordance.reading.questions import REFERENCE
+from concordance.reading.questions import BY_NODES, REFERENCE
 from concordance.wire.api import DEFAULT_SERVICE, Evidence, GuideUse
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.cohorts import Cohort
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
+OF_0_7_0 = 6  # a stored record keeps its format until the next calibration
 
 # Version 0.6.0 encodes a record again to name it, so format 5 must be just as that wrote it.
 _FORMAT_5 = """format_version number parent earlier members budget alpha rank deadline_ms power
@@ -284,7 +285,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     tries_before: int = 0  # the ledger's count when an operator last calibrated
     steps: Steps = ()  # each member's own, which the table uses in place of the ramp
     unscored: tuple[str, ...] = ()  # down, but counted, as the cases can't pay for their muting
-    # From format 6.
+    # From format 6. From 7, cohorts name a reader.
     cohorts: tuple[Cohort, ...] = ()  # `rank`, the ramp and the discount are the first one's
     ramps: tuple[RampChoice, ...] = ()  # of the other cohorts, if ramps were chosen
     # Its confirmed cases were chosen among others, and have one of so many parts of the risk.
@@ -329,6 +330,11 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return {each.name: each.reader for each in self.members if each.reader}
 
     @property
+    def reader(self) -> str:
+        """By which hubs read its questions."""
+        return next(iter(self.readers.values()), BY_NODES)
+
+    @property
     def evidence(self) -> Evidence:
         """What its members search."""
         return "reference" if REFERENCE in self.readers.values() else "notes"
@@ -361,10 +367,10 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return whole_from(self.slope) if self.slope else self.cap
 
     @property
-    def needs_newest_format(self) -> bool:
-        """Whether a hub of the last release could not read it."""
+    def format_needed(self) -> int:
+        """The oldest format that can hold it. A hub that reads only older ones can't serve it."""
         is_set = (getattr(self, each.name) != each.default for each in _NEW_FIELDS)
-        return self.format_version > 5 or any(is_set)
+        return max(self.format_version, OF_0_7_0 if any(is_set) else 5)
 
     @cached_property
     def stored(self) -> bytes:
@@ -373,8 +379,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         Only `decode_records` sets those, and no copy inherits them.
         """
         fields = msgspec.structs.asdict(self)
-        if self.needs_newest_format:
-            return msgspec.msgpack.encode(fields | {"format_version": FORMAT_VERSION})
+        if (version := self.format_needed) > 5:
+            return msgspec.msgpack.encode(fields | {"format_version": version})
         fields |= _FORMAT_5_UNUSED
         names = *_FORMAT_5, *filter(fields.get, _FORMAT_5_IF_SET)
         return msgspec.msgpack.encode({name: fields[name] for name in names})

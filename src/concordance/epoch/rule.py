@@ -18,9 +18,10 @@ from numpy.typing import NDArray
 from concordance.epoch.cohorts import cohorts_of, within
 from concordance.epoch.guide import Findings, Scorer
 from concordance.epoch.guided_rule import RISK_PARTS, GuidedRule, scorer_of
+from concordance.epoch.known_words import KnownWords
 from concordance.epoch.labelled_sample import SampleBlock, levels_for_answers, sample_blocks
 from concordance.epoch.record import WHOLE_VOTES, Calibration, EpochRecord
-from concordance.epoch.shapes import shape_of
+from concordance.epoch.shapes import shape_of, shape_of_case
 from concordance.epoch.size_bound import LONG_SHOTS, NearCutoff
 from concordance.merge._tally import unexcluded
 from concordance.merge.cutoffs import DEFAULT_THREADS
@@ -399,8 +400,9 @@ class EpochRule(CohortRule):
         if self._others and not shared:
             checksums = (each.table.checksum for each in (self, *self._others))
             self.checksum = hashlib.sha256("".join(checksums).encode()).hexdigest()
-        shapes = (shape_of(e.asked.as_read, e.asked.candidates) for e in calibration.cutoff)
-        places = Counter(place_of(each, self.cohorts) for each in shapes)
+        cases, reader = [each.asked for each in calibration.cutoff], self.cohorts[0].reader
+        self.known = KnownWords(cases, self.cohorts, record.reader if reader is None else reader)
+        places = Counter(place_of(shape_of_case(each, reader), self.cohorts) for each in cases)
         self._mean_choices = fmean(calibration.choices(each.asked) for each in calibration.cutoff)
         self.questions = [places[at] for at in range(len(self.cohorts))]  # the cases each takes
 
@@ -409,13 +411,17 @@ class EpochRule(CohortRule):
         return self._others[place - 1] if place else self
 
     def proven_for(self, question: str, listed: Sequence[str] = ()) -> CohortRule | None:
-        """That of the question's cohort, if it is in one."""
-        place = place_of(shape_of(question, listed), self.cohorts)
-        return None if place is None else self.at(place)
+        """That of the question's cohort, if it is in one and has enough known words."""
+        place = place_of(self.shape_of(question, listed), self.cohorts)
+        return None if place is None or self.known.lacking(question, place) else self.at(place)
+
+    def shape_of(self, question: str, listed: Sequence[str] = ()) -> Shape:
+        """As its cohorts measure that."""
+        return shape_of(question, listed, self.cohorts[0].reader)
 
     def place_for(self, question: str, listed: Sequence[str] = ()) -> int:
         """That of the question's cohort. One that is in none gets leads from the nearest."""
-        return nearest_place(shape_of(question, listed), self.cohorts) if self._others else 0
+        return nearest_place(self.shape_of(question, listed), self.cohorts) if self._others else 0
 
     def decide(self, replies: Replies, candidates: int, cohort: int | None = None) -> Kept:
         """With no `cohort`, it is for a question as long as the main cohort's."""

@@ -112,7 +112,6 @@ class Answerer:
             must_go = attempt > 0 or question.is_rehearsal
             stay = self.admission.enter(account, time.monotonic(), *load, again=must_go)
             closed, bans = self._new_future(), self._links.bans
-            examined.read = examined.read or epoch.panel.reading_of(text)
             given = request.question, choices.asked, request.candidates
             crossing = Crossing(epoch, self._fanout, stay, *given) if epoch.earlier else None
             outcome = await self._fanout.ask(

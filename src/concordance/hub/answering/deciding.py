@@ -20,6 +20,7 @@ from concordance.hub.answering.candidates import (
 )
 from concordance.hub.answering.details import with_details
 from concordance.hub.answering.long_lists import as_kept, within_proof
+from concordance.hub.answering.proof import lack_of_known_words
 from concordance.hub.audit.blocks import stored_form
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import refuse_identifiers
@@ -45,7 +46,7 @@ class Examined(Struct, array_like=True, tag=0, gc=False):
     lack_of_proof: str | None
     is_unusual: bool
     reworded: str  # the question, as the epoch's vocabulary puts it
-    read: Read | None = None  # a hub puts that off until admission, so that shedding is cheap
+    read: Read
 
 
 class Examining(Struct, array_like=True, tag=0, gc=False):
@@ -66,11 +67,13 @@ class Examining(Struct, array_like=True, tag=0, gc=False):
         if not self.is_rehearsal:
             refuse_identifiers(_ASKED, text, choices.unnumbered)
         text = epoch.vocabulary.reworded(text)
+        read = epoch.panel.reading_of(text)
         choices, lack_of_proof = within_proof(epoch, text, self.candidates, choices, self.text)
         if cohort := epoch.rule.place_for(text, choices.asked):
             choices = choices._replace(cohort=cohort)
+        lack_of_proof = lack_of_proof or lack_of_known_words(epoch, text, cohort)
         is_unusual = epoch.familiar is not None and epoch.familiar.is_unusual(text)
-        return Examined(choices, lack_of_proof, is_unusual, text)
+        return Examined(choices, lack_of_proof, is_unusual, text, read)
 
 
 class Concluded(Struct, array_like=True, tag=1, gc=False):
@@ -102,9 +105,8 @@ class Concluding(Struct, array_like=True, tag=1, gc=False):
     def do(
         self, epoch: PreparedEpoch, trace: Callable[[Advice | None], Trace] | None = None
     ) -> Concluded:
-        """The question must have been read."""
+        """With a `trace`, that gives the answer's."""
         choices, read, replies = self.examined.choices, self.examined.read, self.replies
-        assert read is not None
         rule, catalogue = epoch.rule.at(choices.cohort), epoch.calibration.catalogue
         findings = read.findings if epoch.panel.readers else None
         advice = rule.advice(self.examined.reworded, choices.asked, findings)

@@ -37,12 +37,9 @@ class Report(msgspec.Struct, array_like=True):
 
 def _result(job: Job, epoch: PreparedEpoch) -> Result | None:
     try:
-        result = job.do(epoch)
-        if isinstance(result, Examined):
-            result.read = epoch.panel.reading_of(result.reworded).with_packing()
+        return job.do(epoch)
     except Exception:
         return None
-    return result
 
 
 def _mapped(path: str) -> PreparedEpoch:
@@ -51,7 +48,6 @@ def _mapped(path: str) -> PreparedEpoch:
         parcel = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
     epoch: PreparedEpoch = unpacked(memoryview(parcel))
     _result(Examining(_FIRST_QUESTION, None, True), epoch)
-    epoch.panel.reading_of(_FIRST_QUESTION)
     return epoch
 
 

@@ -6,7 +6,6 @@ weigh only the start of the list, which is as long as the cases' lists, and the 
 
 from collections.abc import Sequence
 
-from concordance.epoch.shapes import shape_of
 from concordance.hub.answering.candidates import Choices, Given, as_candidate, choices_in
 from concordance.hub.answering.proof import lack_of_proof
 from concordance.hub.epochs.prepared import PreparedEpoch
@@ -72,7 +71,7 @@ def _too_long_for(epoch: PreparedEpoch, question: str, listed: int) -> int:
     cohorts = epoch.summary.cohorts
     if all(listed <= each.longest_list for each in cohorts):
         return 0
-    shape = shape_of(question)
+    shape = epoch.rule.shape_of(question)
     lengths = (each.longest_list for each in cohorts if each.takes(shape))
     most = max(lengths, default=epoch.summary.longest_list)
     return most if listed > most else 0

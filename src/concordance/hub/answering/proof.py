@@ -6,28 +6,36 @@ from concordance.epoch.shapes import shape_of
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.api import Answer, Candidate, Leads
-from concordance.wire.cohorts import UNITS, place_of
+from concordance.wire.cohorts import place_of
 
 _UNREAD = (
     "most of the question could not be read, and too few labelled cases are like that. Reword any "
     'negation in another language, such as "sin rash", and any unclear sign, such as "Ø fever"'
 )
+_NOTHING_SCORED = "nothing in the question can be scored. Give some of the patient's own findings"
+_FORMS = {
+    "text": "typed questions",
+    "findings": "findings that are given in this way",
+    "codes": "bare codes that are given in this way",
+}
 
 
 def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = ()) -> str | None:
     """In words for the caller. It rests on no node's reply, so liars have no say in it."""
     if epoch.summary.unproven:
         return epoch.summary.unproven
-    shape, cohorts = shape_of(question, listed), epoch.summary.cohorts
+    cohorts = epoch.summary.cohorts
+    shape = shape_of(question, listed, cohorts[0].reader)
     if (place := place_of(shape, cohorts)) is not None:
         return _unpaid(epoch, place)
-    unit = UNITS[shape.form]
+    if not shape.length:
+        return _NOTHING_SCORED
     if not (alike := [each for each in cohorts if each.form == shape.form]):
         if shape.form == "unread":
             return _UNREAD
-        form = "typed questions" if shape.form == "text" else f"{unit} that are given in this way"
+        form = _FORMS[shape.form]
         return f"the guarantee does not hold for {form}, since the labelled cases have another form"
-    length = f"{shape.length} {unit}"
+    length = f"{shape.length} {alike[0].unit}"
     if shape.length < (fewest := min(each.shortest for each in alike)):
         return (
             f"the question is too short: it has {length}, and the guarantee holds only from "
@@ -35,6 +43,20 @@ def lack_of_proof(epoch: PreparedEpoch, question: str, listed: Sequence[str] = (
         )
     lists = f" and a list of {shape.listed} or more" if listed else ""
     return f"too few of the labelled cases have about {length}{lists} for the guarantee to hold"
+
+
+def lack_of_known_words(epoch: PreparedEpoch, question: str, place: int) -> str | None:
+    """For a question in that cohort. A bridge ignores this, since earlier releases gave a set."""
+    if not (has := epoch.rule.known.lacking(question, place)):
+        return None
+    fewest = epoch.rule.known.fewest[place]
+    if has.words >= fewest.words and has.present >= fewest.present:
+        return _NOTHING_SCORED
+    return (
+        f"the question tells too little: {has.words} of its words are ones that the labelled cases "
+        f"use, and {has.present} of those are in present findings. The guarantee holds only from "
+        f"{fewest.words} and {fewest.present}. Give more findings, in the cases' own words or codes"
+    )
 
 
 def _unpaid(epoch: PreparedEpoch, place: int) -> str | None:

@@ -273,7 +273,7 @@ class Calibrator:
         The try counts against those of `rows`, or else the `charged`, whose drift has caused it.
         """
         if not plan.request.trial:
-            self._epochs.whole.require_newest_format()
+            self._epochs.whole.require_format()
         scope, passed_over = await self._scope(plan, rows, charged)
         async with AsyncExitStack() as stack:
             try:

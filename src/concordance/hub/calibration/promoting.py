@@ -101,7 +101,7 @@ class Promoter:
             worth > _CLEARLY_TIMES * needed
             and epoch is self._epochs.answering()
             and may_calibrate_alone(self._epochs, self._links, record)
-            and not (self._calibrator.is_busy or self._epochs.whole.older_hubs)
+            and not (self._calibrator.is_busy or self._epochs.whole.older_hubs())
             and self._epochs.whole.voting
             and peers.reach_majority
             and all(peers.own_name < peer for peer in peers.linked())

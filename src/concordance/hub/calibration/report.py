@@ -20,7 +20,6 @@ from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import support_of
 from concordance.wire.api import CalibrationReport, NodeCalibration, Outlook
-from concordance.wire.cohorts import UNITS
 
 _SAMPLE_WITH_MISSING = 100
 _DECISIONS_AT_ONCE = 8
@@ -142,8 +141,8 @@ def _notes_on_cohorts(
         if at and not (rule.at(at).smallest_cutoff or (rule.guided and not draft.floor)):
             note += ", which rule nothing out; add cases like those"
         yield note
-    for form, unit in UNITS.items():
-        shortest = min((each.shortest for each in rule.cohorts if each.form == form), default=0)
+    for unit in dict.fromkeys(each.unit for each in rule.cohorts):
+        shortest = min(each.shortest for each in rule.cohorts if each.unit == unit)
         if shortest > 1:
             yield f"questions of under {shortest} {unit} are refused: too few cases are so short"
     if left_out := len(calibration.cutoff) - sum(rule.questions):

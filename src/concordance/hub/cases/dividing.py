@@ -17,7 +17,7 @@ def with_cohorts(outline: EpochRecord, plan: CalibrationPlan) -> EpochRecord:
     """Each has a rank left under any ramp, after the whole charge. Otherwise there is only one."""
     dearest, counts = replace(outline, risk_parts=MOST_PARTS), range(len(plan.cutoff))
     fewest = bisect_left(counts, True, key=lambda cases: rank_in(dearest, cases) > 0)
-    cohorts = cohorts_for(plan.cutoff, fewest, plan.history.fewest_words)
+    cohorts = cohorts_for(plan.cutoff, fewest, plan.history.fewest_words, outline.reader)
     longest, default = max(each.longest_list for each in cohorts), len(plan.default_candidates)
     if default > longest:
         raise HubRefusal(

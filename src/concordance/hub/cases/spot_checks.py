@@ -133,7 +133,8 @@ def unseen(
 
     def has_cohort(case: LabelledQuestion) -> bool:
         listed = () if calibration.catalogue else case.candidates or default
-        return place_of(shape_of(vocabulary.reworded(case.question), listed), cohorts) is not None
+        shape = shape_of(vocabulary.reworded(case.question), listed, cohorts[0].reader)
+        return place_of(shape, cohorts) is not None
 
     askable = list(filter(has_cohort, _askable(questions, calibration)))
     askable = [each for each in askable if not (calibration.catalogue and each.answer in split)]

@@ -235,11 +235,10 @@ class Replication:
         written = self._on_disk  # first, since the file may rise meanwhile
         return merge(read := self._store.read_state(), written) != read
 
-    @property
-    def older_hubs(self) -> list[str]:
-        """The linked hubs that can't read the newest format of record."""
+    def older_hubs(self, version: int) -> list[str]:
+        """The linked hubs that can't read that format of record."""
         heard = self._last_heard
-        return sorted(peer for peer in heard if heard[peer].reads_format < FORMAT_VERSION)
+        return sorted(peer for peer in heard if heard[peer].reads_format < version)
 
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from msgspec.structs import replace
 
 from concordance.epoch.bridge import Holds
-from concordance.epoch.record import FORMAT_VERSION, Bridged, EpochRecord, digest
+from concordance.epoch.record import OF_0_7_0, Bridged, EpochRecord, digest
 from concordance.epoch.reserve import differ_in_reserve
 from concordance.epoch.state import Entry
 from concordance.epoch.suspension import stops
@@ -50,7 +50,7 @@ class Bridges:
         ]
         now_s = asyncio.get_running_loop().time()
         needed = self.holds[service].needed(draft.record, earlier, now_s)
-        version = FORMAT_VERSION if needed else draft.record.format_version
+        version = max(draft.record.format_version, OF_0_7_0 if needed else 0)
         return replace(draft.record, bridged=needed, format_version=version)
 
     def has_one_to_end(self, record: EpochRecord) -> bool:

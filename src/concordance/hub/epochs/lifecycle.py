@@ -47,7 +47,7 @@ from msgspec.structs import replace
 from concordance.epoch import fence
 from concordance.epoch.bridge import MOST_BRIDGED, within_limit
 from concordance.epoch.codec import stored_together
-from concordance.epoch.record import EpochRecord, Membership
+from concordance.epoch.record import FORMAT_VERSION, OF_0_7_0, EpochRecord, Membership
 from concordance.epoch.services import fits_beside
 from concordance.epoch.state import Entry, entry_of, named_in
 from concordance.epoch.store import DiskError
@@ -235,14 +235,13 @@ class Epochs:
         unconfirmed = _UNCONFIRMED if epoch and not self.settled_record else None
         return self._replication.problem or (unfenced if self._unfenced() else unconfirmed)
 
-    @property
-    def older_hubs(self) -> list[str]:
-        """The linked hubs that can't read the newest format of record."""
-        return self._replication.older_hubs
+    def older_hubs(self, version: int = FORMAT_VERSION) -> list[str]:
+        """The linked hubs that can't read that format of record."""
+        return self._replication.older_hubs(version)
 
-    def require_newest_format(self) -> None:
-        """Refuses while a linked hub could not serve an epoch of the newest format."""
-        if older := self.older_hubs:
+    def require_format(self, version: int = FORMAT_VERSION) -> None:
+        """Refuses while a linked hub could not serve an epoch of that format."""
+        if older := self.older_hubs(version):
             detail = f"{', '.join(older)} could not read the new epoch; upgrade every hub first"
             raise HubRefusal("not_saved", detail)
 
@@ -493,7 +492,8 @@ class Epochs:
         records = []
         for name, each in draft.items():
             parent = newest.get(name) if newest else None
-            record = await self._bridges.from_parent(None if self.older_hubs else parent, each)
+            bridged = None if self.older_hubs(OF_0_7_0) else parent
+            record = await self._bridges.from_parent(bridged, each)
             changed_in = each.record.last_change if each is parent else 0
             records.append(replace(record, changed_in=changed_in))
         return records
@@ -561,8 +561,8 @@ class Epochs:
         on_written: Callable[[], None],
     ) -> tuple[Entry, WholeEpoch] | None:
         """One try under one number. None if another hub's number or record came first."""
-        if len(draft) > 1 or draft.record.needs_newest_format:
-            self.require_newest_format()
+        needed = max(each.format_needed for each in draft.records)
+        self.require_format(max(needed, OF_0_7_0 if len(draft) > 1 else 0))
         number = await self._replication.reserve(outcome)
         if not number or self._replication.state.written != parent:
             return None

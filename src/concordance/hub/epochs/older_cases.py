@@ -12,7 +12,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from concordance.epoch.codec import format_of
-from concordance.epoch.record import FORMAT_VERSION
+from concordance.epoch.record import OF_0_7_0
 from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.blobs import RETRY_S
 from concordance.hub.epochs.lifecycle import Epochs, Superseded, successor_of
@@ -32,7 +32,7 @@ async def disown_older_cases(epochs: Epochs) -> None:
         epoch = epochs.current(service=DEFAULT_SERVICE)  # the only one that an old release had
         if epoch is None or epoch.record.calibration_digest in seen:
             return None
-        may_save = not epochs.older_hubs and epochs.voting
+        may_save = not epochs.older_hubs(OF_0_7_0) and epochs.voting
         return Epoch(epoch.record, epoch.calibration) if may_save else None
 
     while True:
@@ -79,6 +79,6 @@ async def _disown(epochs: Epochs, epoch: Epoch) -> None:
     unscored = tuple(each._replace(is_drawn=each.is_held) for each in stored.history.unscored)
     marked = replace(stored, history=replace(stored.history, unscored=unscored), is_older=True)
     digest = await epochs.tables.digest(marked)
-    draft = replace(record, format_version=FORMAT_VERSION, calibration_digest=digest)
+    draft = replace(record, format_version=OF_0_7_0, calibration_digest=digest)
     log.warning("epoch %d has cases from before 0.6.0, which prove no coverage", record.number)
     await epochs.propose(successor_of(record.number, Epoch(draft, marked)))

@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 import msgspec
 from msgspec.structs import replace
 
-from concordance.epoch.record import Calibration, EpochRecord
+from concordance.epoch.record import OF_0_7_0, Calibration, EpochRecord
 from concordance.hub.answering.explaining import explain
 from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.calibration.planning import ReadRequest
@@ -347,7 +347,7 @@ class Operating:
             if after_s not in allowed:
                 detail = f"`after_s` is a number of seconds from {allowed[0]} to {allowed[-1]}"
                 raise HubRefusal("invalid_request", detail)
-            self._hub.epochs.require_newest_format()
+            self._hub.epochs.require_format(OF_0_7_0)
             message = f"members that stay dark for {after_s} s may be suspended"
         order = {key_of("switch", SUSPEND_AFTER): str(after_s)}
         remark = await self._giving.give(lambda: order, caller, attempt_of(request))

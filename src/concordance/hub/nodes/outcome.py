@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from concordance.epoch.shapes import reading_of
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
 from concordance.reading.findings import as_text
-from concordance.reading.questions import BY_NODES, READER, Read, packed, read_question
+from concordance.reading.questions import BY_NODES, READER, Read, packed
 from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
@@ -68,7 +69,7 @@ class Panel:
 
     def reading_of(self, question: str) -> Read:
         """What its members are given or, if they all read text, what they make of it."""
-        return read_question(question, READER if self.readers else BY_NODES)
+        return reading_of(question, READER if self.readers else BY_NODES)
 
     def worded(self, question: str, read: Read | None = None) -> tuple[str, bytes]:
         """A `Question`'s text and findings. Give its reading, if that has been made."""

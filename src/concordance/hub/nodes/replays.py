@@ -9,9 +9,9 @@ from functools import cached_property
 from itertools import islice
 from operator import itemgetter
 
+from concordance.epoch.cohorts import sets_cutoffs
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.epoch.reserve import SCREEN, sample_size
-from concordance.epoch.shapes import shape_of
 from concordance.hub.nodes.catches import bears_on, may_have_failed, name_of_case, name_of_row
 from concordance.hub.nodes.noise import NoiseWatch, hardest
 from concordance.hub.nodes.repeats import Lean, differs, with_answer_at
@@ -120,7 +120,7 @@ class Replayed:
             return [], []
         main, mixed = self.record.cohorts[0], sorted(self._named, key=itemgetter(0))
         whole = (each for _, each in mixed if each.replies)
-        own = (e for e in whole if main.rests_on(shape_of(e.asked.as_read, e.asked.candidates)))
+        own = (e for e in whole if sets_cutoffs(e, main))
         first = list(islice(own, wanted))
         return (first[:SCREEN], first[SCREEN:]) if len(first) == wanted else ([], [])
 

@@ -1,0 +1,78 @@
+"""Tells when a question is long enough for its cohort only by words that tell the nodes little.
+
+Filler, normal results and another system's codes are scored, so they count toward a length. So a
+question must also have about as many *known* words as its cohort's shortest cases: in all, and in
+its present findings. A word is known if several cases use it.
+
+That list comes from the cases that set the cutoffs, so it must not choose a cohort, or the cases
+would be no fair sample of the cohort's questions. It only ever refuses, which adds no miss.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from itertools import chain
+from typing import NamedTuple
+
+from concordance.epoch.cohorts import CASES_TO_A_STRAY
+from concordance.epoch.record import CalibrationQuestion
+from concordance.epoch.shapes import scored_in, scored_in_case, shape_of_case
+from concordance.reading.terms.stems import stem, term_of
+from concordance.wire.cohorts import Cohort
+
+FEWEST_USERS = 5  # so that a refusal gives away no word of one patient's case
+
+_LINKING_WORDS = """
+    a an the of in on at to for from by with as is was are were be been has had have
+    he she it they his her their its this that i you we my your our me please
+"""
+_LINKS = {term_of(stem(each)) for each in _LINKING_WORDS.split()}
+
+
+class Known(NamedTuple):
+    """How many different known words a question has."""
+
+    words: int
+    present: int
+
+
+class KnownWords:
+    """The words that several cases use, and how many of those each cohort asks for."""
+
+    def __init__(
+        self, cases: Sequence[CalibrationQuestion], cohorts: Sequence[Cohort], reader: str
+    ) -> None:
+        self._reader = reader
+        terms = [scored_in_case(each, reader).terms() for each in cases]
+        users = Counter(chain.from_iterable(every - _LINKS for every, _ in terms))
+        self._known = {term for term, count in users.items() if count >= FEWEST_USERS}
+        # Each case is judged by the others alone, as a new question will be.
+        to_others = {term for term, count in users.items() if count > FEWEST_USERS}
+        counts = [_among(to_others, *each) for each in terms]
+        shapes = [shape_of_case(each, cohorts[0].reader) for each in cases]
+        self.fewest: list[Known] = []
+        for cohort in cohorts:
+            own = [count for count, e in zip(counts, shapes, strict=True) if cohort.spans(e)]
+            shorter = sum(e.form == cohort.form and e.length < cohort.shortest for e in shapes)
+            self.fewest.append(_fewest(own, is_cut=CASES_TO_A_STRAY * shorter > 2 * len(own)))
+
+    def lacking(self, question: str, place: int) -> Known | None:
+        """What the question has, if that is too little for the cohort at that place."""
+        scored, fewest = scored_in(question, self._reader), self.fewest[place]
+        has = _among(self._known, *scored.terms())
+        is_enough = scored.length and has.words >= fewest.words and has.present >= fewest.present
+        return None if is_enough else has
+
+
+def _among(known: set[int], every: set[int], present: set[int]) -> Known:
+    return Known(len(every & known), len(present & known))
+
+
+def _fewest(cases: Sequence[Known], *, is_cut: bool) -> Known:
+    """Three quarters of what 99 cases in 100 have, since a question may have fewer by chance.
+
+    If the cohort `is_cut` from shorter cases, no question in it is short by chance.
+    """
+    if not cases:
+        return Known(0, 0)
+    words, present = (sorted(e)[len(cases) // CASES_TO_A_STRAY] for e in zip(*cases, strict=True))
+    return Known(words if is_cut else 3 * words // 4 or words, 3 * present // 4 or present)
