@@ -25,6 +25,7 @@ from concordance.wire.api import LAST_MS, MAX_CANDIDATES, AuditEntry, Candidate
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.frames import frames_of
 from concordance.wire.messages import MAX_HUB_FRAME_BYTES, MAX_NODE_FRAME_BYTES
+from concordance.wire.meter import Meters
 from tests.epoch.actors import change_disk
 from tests.epoch.builders import make_consortium
 from tests.epoch.clock import SimulatedLoop
@@ -150,6 +151,7 @@ class Hub:
         self.peers.admit(each.name for each in self.hubs[replicas:])
         config = AuditConfig(self.folder / "audit", self.keep_days, **self.settings)
         self.links = SimpleNamespace(by_name={}, quarantined=frozenset(), listeners={})
+        self.links.meters = Meters()
         epochs = epochs_of([node.name for node in self.nodes])
         self.audit = Audit(config, b"secret", self.folder, self.peers, self.links, epochs)
         self.task, self.is_linked = asyncio.create_task(self.run()), True

@@ -3,12 +3,14 @@
 import asyncio
 import gc
 import weakref
+from itertools import pairwise
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
 from concordance.hub.audit import refills
+from concordance.wire import turns
 from concordance.wire.messages import MAX_GAP_MS, MAX_GAPS, RefillWanted
 from tests.hub.test_audit_summaries import CATALOGUE, NOW_S, entry_at, story
 
@@ -71,4 +73,24 @@ async def test_a_node_that_reads_nothing_has_one_piece_held_for_it_across_its_li
         await asyncio.sleep(20)
     gc.collect()
     assert 0 < sum(len("".join(each() or ())) for each in made) < 8 << 20
+    serving.cancel()
+
+
+@story(1)
+async def test_a_node_pays_for_the_reading_and_waits_for_its_turn(hub):
+    serving, read = await serve(hub, 1), refills._some_of
+    spent_s, times_s, now = [0], [], asyncio.get_running_loop().time
+    hub.links.meters.has_honest = lambda names: False
+
+    def billed(found):
+        spent_s[0] += 0.02
+        times_s.append(now())
+        return read(found)
+
+    clock = SimpleNamespace(thread_time=lambda: spent_s[0], monotonic=now)
+    with mock.patch.object(refills, "_some_of", billed), mock.patch.object(turns, "time", clock):
+        hub.links.listeners[RefillWanted](line := Line(is_read=True), RefillWanted(1, 0, 1_000))
+        await asyncio.sleep(60)
+    assert line.sent[-1] is None and len(times_s) > 3
+    assert all(later - each > 0.39 for each, later in pairwise(times_s[1:]))
     serving.cancel()

@@ -56,6 +56,11 @@ class Meters(dict[str, "Meter"]):
         self.has_honest: Callable[[Collection[str]], bool] = bool  # among these, for certain
         self._lines = [Turns(lambda names: self.has_honest(names)) for _ in range(2)]
 
+    async def turn_among(self, name: str, waiting: Collection[str]) -> None:
+        """An errand's turn, for work in which those that are `waiting` queue by themselves."""
+        if not self.has_honest(waiting):
+            await self[name].errands.turn()
+
     def __missing__(self, name: str) -> "Meter":
         self[name] = Meter(*(Account(name, line) for line in self._lines))
         return self[name]

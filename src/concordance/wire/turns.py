@@ -108,13 +108,12 @@ class Account:
         return await self._steps_of(work)
 
     async def in_thread(self, work: Callable[[], Result]) -> Result:
-        """Waits for a turn, and does the work in a thread, which competes for the GIL."""
+        """Does the work in a thread, and charges for it, since it competes for the GIL."""
 
         def timed() -> tuple[Result, float]:
             began_s = time.thread_time()
             return work(), time.thread_time() - began_s
 
-        await self.turn()
         result, spent_s = await asyncio.to_thread(timed)
         self.charge(spent_s)
         return result

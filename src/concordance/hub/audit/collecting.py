@@ -36,6 +36,7 @@ class Collector:
         self, seals: Seals, disks: TwoDisks, retention: Retention, links: NodeLinks, epochs: Epochs
     ) -> None:
         self._seals, self._disks, self._retention, self._epochs = seals, disks, retention, epochs
+        self._meters = links.meters
         self.changes = Changes()
         self._holding: dict[Channel, asyncio.Future[Collected] | None] = {}  # with the next page
         self._new = asyncio.Queue[Channel]()
@@ -57,7 +58,8 @@ class Collector:
         """Collects until it is cancelled."""
         async with asyncio.TaskGroup() as tasks:
             while True:
-                tasks.create_task(self._follow(await self._new.get()))
+                errands = self._meters[(channel := await self._new.get()).peer.name].errands
+                tasks.create_task(errands.paying_for(self._follow(channel)))
 
     def _take_news(self, channel: Channel, _: Holding) -> None:
         if channel not in self._holding:
@@ -72,6 +74,7 @@ class Collector:
 
     async def _follow(self, channel: Channel) -> None:
         while channel.close_reason is None:
+            await self._meters.turn_among(channel.peer.name, {e.peer.name for e in self._holding})
             with suppress(TimeoutError):
                 if self._disks.is_paired and self._epochs.active:
                     file, data = await self._fetch(channel)

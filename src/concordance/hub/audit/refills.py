@@ -52,7 +52,9 @@ class Refills:
         """Serves requests until it is cancelled."""
         async with asyncio.TaskGroup() as tasks:
             while True:
-                tasks.create_task(self._serve(*await self._wanted.get()))
+                channel, wanted, since_s = await self._wanted.get()
+                errands = self._links.meters[channel.peer.name].errands
+                tasks.create_task(errands.paying_for(self._serve(channel, wanted, since_s)))
 
     def _take(self, channel: Channel, wanted: RefillWanted) -> None:
         if self._open[name := channel.peer.name] < 2 * MAX_GAPS:  # some may be of its last link
@@ -103,7 +105,7 @@ class Refills:
     ) -> tuple[list[SentLine], int, int]:
         """The next lines, how many entries were read for them, and their size."""
         lines, count, size_bytes, seats = [], 0, 0, dict[tuple[int, str], _Seat | None]()
-        while size_bytes < _PIECE_BYTES and (some := await asyncio.to_thread(_some_of, found)):
+        while size_bytes < _PIECE_BYTES and (some := await self._read(name, found)):
             count += len(some)
             for entry in (each for each in some if each.question_id):
                 if (asked_in := (entry.epoch, entry.service)) not in seats:
@@ -113,6 +115,10 @@ class Refills:
                     size_bytes += _size_of([line.hub, line.caller, *line.names, *line.candidates])
             await asyncio.sleep(_REST_S)
         return lines, count, size_bytes
+
+    async def _read(self, name: str, found: Iterator[AuditEntry]) -> list[AuditEntry]:
+        await self._links.meters.turn_among(name, +self._open)
+        return await self._links.meters[name].errands.in_thread(lambda: _some_of(found))
 
     async def _seat(self, name: str, epoch: int, service: str) -> _Seat | None:
         try:
