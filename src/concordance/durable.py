@@ -4,6 +4,7 @@ It is written beside its place, fsynced and renamed, and then its folder is fsyn
 failed leaves nothing to reuse: after a failed fsync, a second one of the same file proves nothing.
 """
 
+import errno
 import fcntl
 import os
 import secrets
@@ -43,17 +44,28 @@ def creating(path: Path) -> Iterator[IO[bytes]]:
         with suppress(OSError), stray.open("r+b") as left:
             fcntl.flock(left, fcntl.LOCK_EX | fcntl.LOCK_NB)
             stray.unlink()
-    draft = path.with_name(_LOCKED_DRAFT.format(secrets.token_hex(8)))
-    try:
-        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-            os.link(draft, path)  # which, unlike a rename, replaces nothing
-    finally:
-        draft.unlink(missing_ok=True)
+    with _locked_draft(path.parent) as (draft, file):
+        yield file
+        file.flush()
+        os.fsync(file.fileno())
+        if os.path.lexists(path):  # only a hard link could do both at once, and exFAT has none
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), str(path))
+        draft.rename(path)
     sync_path(path.parent)
+
+
+@contextmanager
+def _locked_draft(folder: Path) -> Iterator[tuple[Path, IO[bytes]]]:
+    while True:
+        draft = folder / _LOCKED_DRAFT.format(secrets.token_hex(8))
+        try:
+            with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                if draft.exists():  # or another writer took it for a stray, before it was locked
+                    yield draft, file
+                    return
+        finally:
+            draft.unlink(missing_ok=True)
 
 
 def write_durably(path: Path, content: bytes, *, private: bool = False) -> None:

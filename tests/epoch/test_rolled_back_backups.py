@@ -93,7 +93,7 @@ def test_a_backup_fails_if_the_files_are_rolled_back_while_it_runs(make_cluster,
     cluster, target = make_cluster(hubs=1), tmp_path / "backup.zip"
     orders, check = cluster.config("hub-0").data_dir / FILE, backup._back_up
     calibrate(cluster, 200)
-    back_up_hub(cluster.config_path("hub-0"), target)
+    back_up_hub(cluster.config_path("hub-0"), str(target))
     older, earlier = orders.read_bytes(), target.read_bytes()
     with client_of(cluster, "hub-0") as client:
         client.add_member("north")
@@ -101,7 +101,7 @@ def test_a_backup_fails_if_the_files_are_rolled_back_while_it_runs(make_cluster,
         mock.patch.object(backup, "_back_up", lambda *a: put_back(older, orders) or check(*a)),
         pytest.raises(ConcordanceError, match=r"no longer holds|is damaged"),
     ):
-        back_up_hub(cluster.config_path("hub-0"), later := tmp_path / "later.zip")
+        back_up_hub(cluster.config_path("hub-0"), str(later := tmp_path / "later.zip"))
     assert target.read_bytes() == earlier and not later.exists()
 
 

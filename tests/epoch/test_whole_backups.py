@@ -215,7 +215,7 @@ from concordance.epoch.store import Store
 os.fsync = lambda _: os.kill(os.getpid(), int(sys.argv[3]))
 settings, backup._replicas = Mock(), lambda _: 1
 backup._open = lambda _: (settings, Store(Path(sys.argv[1]), "test"), None)
-backup.back_up_hub(None, Path(sys.argv[2]))
+backup.back_up_hub(None, sys.argv[2])
 """
 
 

@@ -15,6 +15,7 @@ from concordance.epoch.store import DiskError
 from concordance.hub.audit.blocks import DAY_S, Packer, summaries_in, summary_of
 from concordance.hub.audit.record import Audit
 from concordance.hub.config import AuditConfig
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
@@ -127,7 +128,7 @@ class NodeLink:
 
 def epochs_of(names):
     panel = Panel(3, names, [""] * len(names), 2, 400)
-    stored = SimpleNamespace(calibration=SimpleNamespace(catalogue=CATALOGUE))
+    stored = Epoch(SimpleNamespace(stored=b""), SimpleNamespace(catalogue=CATALOGUE))
     return SimpleNamespace(
         active=SimpleNamespace(panel=panel),
         changes=Changes(),
@@ -370,17 +371,19 @@ async def test_the_journal_is_deleted_only_once_the_store_has_taken_it(hub):
 
 
 @story(1)
-async def test_answers_go_on_with_an_alert_while_the_journal_cannot_be_written(hub):
+async def test_no_answer_leaves_while_only_the_store_takes_it_since_that_has_no_replies(hub):
     with mock.patch("os.pwrite", side_effect=OSError(5, "Input/output error")):
         hub.answer(1)
-        await hub.audit.written()
+        with pytest.raises(HubRefusal, match="cannot put an answer on record"):
+            await hub.audit.written()
     assert "Input/output error" in hub.audit.alert
     await asyncio.sleep(1)
     given = await hub.held() | hub.answer(1)
     await hub.audit.written()
     await hub.restart()
     await asyncio.sleep(0.01)
-    assert (len(given), await hub.held()) == (2, given)
+    assert (len(given), await hub.held()) == (1, given)
+    assert await hub.audit.entries.find(*given)
 
 
 @story(1)

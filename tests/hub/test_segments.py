@@ -342,7 +342,7 @@ async def test_nothing_is_sealed_beside_a_hub_that_takes_only_blocks(a, b, c):
 async def test_a_full_disk_leaves_the_blocks_in_place(hub):
     given = set().union(*(hub.answer(2, NOW_S + second) for second in range(60)))
     await asyncio.sleep(40)
-    with mock.patch("os.link", side_effect=OSError(28, "No space left on device")):
+    with mock.patch("pathlib.Path.rename", side_effect=OSError(28, "No space left on device")):
         await asyncio.sleep(30)
     assert "No space" in hub.audit.alert and await hub.held() == given
     await asyncio.sleep(60)

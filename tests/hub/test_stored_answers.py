@@ -16,7 +16,9 @@ from concordance.epoch.record import digest
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.store import Store, calibration_name, record_name, records_among
 from concordance.hub.answering.explaining import explain
-from concordance.hub.audit.blocks import DAY_S, Packer, summary_of
+from concordance.hub.answering.ids import new_answer_id
+from concordance.hub.audit import entries
+from concordance.hub.audit.blocks import DAY_S, UNNAMED, Packer, summary_of
 from concordance.hub.audit.entries import entries_in, files_in, find_entry
 from concordance.hub.audit.old_entries import summarise_old_entries
 from concordance.hub.audit.store import SummaryStore
@@ -24,7 +26,8 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import Changes
-from concordance.wire.api import LAST_MS, Answer
+from concordance.wire.api import LAST_MS, Answer, AuditEntry
+from concordance.wire.catalogue import Catalogue, Condition
 from tests.epoch.builders import calibration_digest
 
 SAMPLES = Path(__file__).parents[1] / "samples"
@@ -124,6 +127,38 @@ def test_a_hub_on_a_new_disk_waits_for_the_epochs_before_it_names_conditions(tmp
 
     asyncio.run(catch_up())
     assert sets_of(store.search(0, LAST_MS).answers) == sets_of(SERVED)
+    store.close()
+
+
+def test_returned_entries_get_the_names_of_their_own_service_and_epoch_or_else_stand_ins(tmp_path):
+    epochs = saved_epochs(tmp_path)
+    record, usual = asyncio.run(epochs.load(4))
+    drugs = Catalogue(Condition(f"drug {at}") for at in range(len(usual.catalogue.texts) + 9))
+    stored = {"default": usual, "drugs": SimpleNamespace(catalogue=drugs)}
+    epochs.load = lambda _, service: asyncio.sleep(0, Epoch(record, stored[service]))
+    kinds = [(each, digest(record).hex()) for each in stored] + [("default", "a lost epoch's")]
+    made = [
+        AuditEntry(
+            new_answer_id("hub", "", service, at), at, "ward", 4, of, "00", [], [], [1], None
+        )
+        for at, (service, of) in enumerate(kinds, 1)
+    ]
+    (folder := tmp_path / "audit").mkdir()
+    block = entries._block_of([(e.time_ms, msgspec.msgpack.encode(e)) for e in made], 0)
+    (folder / "00000001.audit").write_bytes(entries.FORMAT + block)
+    asyncio.run(summarise_old_entries(store := SummaryStore(folder, tmp_path), epochs))
+    names = [each.answers[0].text for each in store.search(0, LAST_MS).answers]
+    assert names == [usual.catalogue.texts[1], "drug 1", UNNAMED.format(1)]
+    store.close()
+
+
+def test_a_summary_that_was_filed_under_too_short_a_catalogue_breaks_no_search(tmp_path):
+    entry = AuditEntry("hub-1-00", 1, "ward", 4, "", "00", [], [], [7], None)
+    short = Catalogue([Condition("gout"), Condition("flu")]).encoded
+    (store := SummaryStore(tmp_path, tmp_path)).add(
+        Packer().pack(0, short, [summary_of(entry, None)])
+    )
+    assert store.search(0, LAST_MS).answers[0].answers[0].text == UNNAMED.format(7)
     store.close()
 
 

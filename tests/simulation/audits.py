@@ -23,7 +23,7 @@ def unmet(consortium):
                 continue
             if answer.answer_id not in listed:
                 yield f"audit: {answer.answer_id} has no summary"
-            elif len(lost) < 2 and at % _EXPLAINED_ONE_IN == 0 and not _had_bad_disk(history, call):
+            elif len(lost) < 2 and at % _EXPLAINED_ONE_IN == 0:
                 try:
                     client.audit_entry(answer.answer_id)
                 except NotFound:
@@ -33,16 +33,6 @@ def unmet(consortium):
 def _disks_lost_since(history, call, names):
     losses = (each for each in history.injections if each.fault.kind in ("wipe", "rollback"))
     return {n for e in losses if call.sent_s < e.held_s for n in e.fault.names} & {*names}
-
-
-def _had_bad_disk(history, call):
-    """SQLite's writes go on through such a fault here, and so can save a summary by itself."""
-    return any(
-        each.fault.kind in ("hang", "break")
-        and each.started_s < call.returned_s
-        and call.sent_s < each.mended_s
-        for each in history.injections
-    )
 
 
 def _may_have_been_alone(history, call):

@@ -403,6 +403,7 @@ class AuditHeld(Message, tag=24):
     reads_segments: bool = False
     segments: list[str] = []  # the names of some that the receiver lacks
     is_restoring: bool = False  # so it will soon have older ones
+    broken: dict[int, int] = {}  # where its blocks end, in each volume that has lost some
     # See hub/audit/retention.py.
     paced_day: int = 0
     oldest_day: int = 0  # of which it holds anything

@@ -17,23 +17,26 @@ if TYPE_CHECKING:
 
 Config = Annotated[Path, typer.Argument(help="The hub's TOML configuration file.")]
 File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
-NewFile = Annotated[Path, typer.Argument(help="A new ZIP file, or a folder in which to make one.")]
+NewFile = Annotated[  # a Path would drop the slash
+    str, typer.Argument(help="A new ZIP file, or a folder in which to make one, such as backups/.")
+]
 
 
 @hub_app.command("backup")
 def back_up_hub(config: Config, file: NewFile) -> None:
     """Copy a replica's epochs, orders, confirmations and summaries to a new file. It may run on."""
-    from concordance.hub.consensus.backup import back_up, new_file
+    from concordance.hub.consensus.backup import back_up, named_place, new_file
     from concordance.hub.consensus.lag_note import second_look, why_behind
 
     settings, store, summaries = _open(config)
-    is_in_folder, file = file.is_dir(), new_file(file)
+    place = named_place(file)
+    is_in_folder, target = place.is_dir(), new_file(place)
     interrupt_on_signals()  # so that the draft is deleted
     is_only_replica = settings.is_replica and _replicas(settings) == 1
     ask_again = second_look(store, is_only_replica=is_only_replica)
     behind = why_behind(store, is_only_replica=is_only_replica)
-    backup = back_up(store, file, summaries, behind, ask_again, is_in_folder=is_in_folder)
-    _report("Backed up", backup, f" to {file}")
+    backup = back_up(store, target, summaries, behind, ask_again, is_in_folder=is_in_folder)
+    _report("Backed up", backup, f" to {target}")
 
 
 @hub_app.command("restore")

@@ -69,7 +69,10 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
 
         def conditions(stored: list[int | str], ids: list[str | None] | None) -> list[Candidate]:
             if names:
-                return [names[place] for place in accumulate(cast(list[int], stored))]
+                places = accumulate(cast(list[int], stored))  # 0.7.0 filed some under other names
+                return [
+                    names[e] if e < len(names) else Candidate(UNNAMED.format(e)) for e in places
+                ]
             return list(map(Candidate, cast(list[str], stored), ids or repeat(None)))
 
         return AuditSummary(
@@ -140,6 +143,10 @@ class Packer:
     def continues(self, day: int, catalogue: bytes) -> bool:
         """Whether such summaries go into a volume that is begun, and need no blocks of names."""
         return (day, catalogue) in self._volumes
+
+    def leave(self, volumes: Collection[int]) -> None:
+        """Puts no more blocks in these."""
+        self._volumes = {key: each for key, each in self._volumes.items() if each not in volumes}
 
     def pack(
         self, day: int, catalogue: bytes, summaries: Iterable[StoredSummary]

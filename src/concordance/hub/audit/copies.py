@@ -18,7 +18,6 @@ from weakref import WeakValueDictionary
 from concordance.hub.audit.draws import Draws
 from concordance.hub.audit.frames import Frames, Lot, Pending, pending_of
 from concordance.hub.audit.journal import Journal
-from concordance.hub.audit.store import Counts
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.slowness import Slowness
 from concordance.wire.channel import Channel
@@ -40,7 +39,6 @@ class Batch:
     lots: list[Lot] = field(default_factory=list)  # the same, encoded, once it has been sent off
     size_bytes: int = 0  # of their entries
     journals: set[str] = field(default_factory=set)  # the hubs that have synced it
-    counts: Counts | None = None  # where its blocks end, once it is packed
     sent_on: set[Channel] = field(default_factory=set)  # to hubs, or to nodes
     sealed: bytes = b""  # as a deposit
     nodes: set[str] = field(default_factory=set)  # that have synced that

@@ -174,18 +174,16 @@ class SummaryExchange:
 
     def are_copied(self, counts: Counts) -> bool:
         """Whether each of these blocks was on another replica's disk at that one's last report."""
-        lacking = [self._wanted(counts, held).keys() for held in self._of_replicas().values()]
+        lacking = [self._beyond(counts, self._reach(e), e.first_day) for e in self._of_replicas()]
         return not set(counts).intersection(*lacking)
-
-    def stores_with(self, counts: Counts) -> set[str]:
-        """The hubs, this one too, whose stores are known to have had all these blocks."""
-        stores: dict[str, Counts] = {name: e.counts for name, e in self._of_replicas().items()}
-        stores[self._peers.own_name] = self._store.on_disk
-        return {name for name, held in stores.items() if not self._beyond(counts, held)}
 
     def are_on_two(self, counts: Counts) -> bool:
         """Whether two stores have had each of these blocks."""
-        return all(len(self.stores_with({volume: n})) >= 2 for volume, n in counts.items())
+        stores = [
+            *map(self._reach, self._of_replicas()),
+            {**self._store.on_disk, **self._store.broken},
+        ]
+        return all(sum(not self._beyond({v: n}, e) for e in stores) >= 2 for v, n in counts.items())
 
     def are_kept(self, counts: Counts) -> bool:
         """Whether this store has these blocks, or else two others have those that it lacks."""
@@ -214,8 +212,13 @@ class SummaryExchange:
             await self.retention.keep_pace()
             await self.retention.save_date()
 
-    def _of_replicas(self) -> dict[str, AuditHeld]:
-        return {name: self._told[name] for name in self._peers.names if name in self._told}
+    def _of_replicas(self) -> list[AuditHeld]:
+        return [self._told[name] for name in self._peers.names if name in self._told]
+
+    def _reach(self, held: AuditHeld) -> Counts:
+        """Its counts, but past the gaps of volumes that have one here too. Those may be final."""
+        shared = {volume: n for volume, n in held.broken.items() if volume in self._store.broken}
+        return held.counts | shared if shared else held.counts
 
     def _present(self, peer: str) -> _Link | None:
         link = self._links.get(peer)
@@ -293,6 +296,7 @@ class SummaryExchange:
             reads_segments=self._reads_segments,
             segments=self._segments_for(link),
             is_restoring=self._store.segments.is_restoring,
+            broken=dict(self._store.broken),
             paced_day=self.retention.paced_day,
             oldest_day=min(self._store.days, default=self.retention.own_day()),
             unarchived_day=self._store.unarchived_day,

@@ -157,13 +157,10 @@ class Indexer:
                 await asyncio.shield(pack())
 
     def _may_gather(self, ticks: int) -> bool:
-        """A block costs every replica a transaction, so a busy hub makes fewer and larger ones.
-
-        That is only while journals do their job, since a store can stand in for one that doesn't.
-        """
-        if self._orphans or ticks >= _MOST_TICKS or self._unpacked < _BUSY_IN_A_TICK * ticks:
-            return False
-        return all(len(each.journals) > 1 for each in self._new[: (len(self._new) + 1) // 2])
+        """A block costs every replica a transaction, so a busy hub makes fewer and larger ones."""
+        return (
+            not self._orphans and ticks < _MOST_TICKS and self._unpacked >= _BUSY_IN_A_TICK * ticks
+        )
 
     async def _keep_saving(self) -> None:
         while True:
@@ -204,6 +201,7 @@ class Indexer:
             if not self._exchange.are_copied({b.volume: b.number + 1 for b in store.unsaved}):
                 return False
             store.unsaved, self._packer = (), Packer()  # they are copied back later
+        self._packer.leave(store.broken)  # since blocks beyond a gap are copied only in segments
         # Nothing is taken until it is packed, so that a search or a stop meanwhile finds it.
         batches, orphans, packer = self._new[:], self._orphans[:], copy(self._packer)
         day, own = (
@@ -220,9 +218,7 @@ class Indexer:
             blocks = self._blocks_of(packer, day, own, [])
         del self._new[: len(batches)], self._orphans[: len(orphans)]
         self._packer, self._unpacked = packer, self._unpacked - len(own)
-        counts = {block.volume: block.number + 1 for block in blocks}
-        for batch in batches:
-            batch.counts, self._packed = counts, batch.number
+        self._packed = batches[-1].number if batches else self._packed
         self._offer(blocks)
         return True
 

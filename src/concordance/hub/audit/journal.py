@@ -72,6 +72,11 @@ class Journal:
         cause, until_s = self._failure
         return cause if now_s < until_s else None
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether every write has been reported."""
+        return not self._unsynced
+
     def add(self, lots: list[Lot], count: int, on_synced: Callable[[], None]) -> None:
         """Queues `count` summaries. If the disk fails, or is stuck, `on_synced` is never called."""
         if self._unsynced >= MAX_WAITING:

@@ -64,6 +64,13 @@ class Sealer:
             if day_of(volume) < retention.first_day():
                 continue
             is_over = day_of(volume) != retention.today() and now_s >= grown_s + _QUIET_S
+            if volume in store.broken and not store.segments.is_restoring:
+                # Only a segment takes it to the others. Its names may yet return with a lost file.
+                is_over = (
+                    volume in store.segments.by_volume or day_of(volume) <= retention.due_day()
+                )
+                if not is_over and store.tails.get(volume, range(0)).start:
+                    continue
             try:
                 while due := await asyncio.to_thread(store.due, volume, _SEGMENT_BYTES, is_over):
                     if unable := self._exchange.without_segments():

@@ -98,10 +98,11 @@ class Segments:
         """Whether all its blocks are here, in whatever files."""
         return self.end_from(segment.volume, segment.first) >= segment.end
 
-    def has_file(self, segment: Segment) -> bool:
-        """Whether a file of its name and size is there now."""
+    def has_file(self, segment: Segment, *, is_read: bool = False) -> bool:
+        """Whether a file of its name and size is there now. If it `is_read`, it must be sound."""
         path = self.folder / segment.place
-        return path.exists() and path.stat().st_size == segment.size_bytes
+        is_there = path.exists() and path.stat().st_size == segment.size_bytes
+        return is_there and (not is_read or segment.is_content(path.read_bytes()))
 
     def look(self, *, at_all: bool = False) -> set[int]:
         """Notices files that others have moved in or out, and returns their volumes.

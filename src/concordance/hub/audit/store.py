@@ -1,7 +1,8 @@
 """The summaries that one replica holds, of every hub's answers. blocks.py says what volumes are.
 
 A volume's older blocks are in segments, and the rest are its *tail*, in SQLite. A tail has no gap.
-A volume's count is of the blocks from 0 up to the first that is in neither.
+A volume's count is of the blocks from 0 up to the first that is in neither. SQLite also has
+how far each volume's segments have reached, so that the loss of the last ones is noticed.
 
 A segment is listed before its blocks leave the tail, so a reader looks at the tail first.
 """
@@ -12,7 +13,7 @@ import threading
 import zlib
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import cache, partial
 from itertools import groupby
 from operator import attrgetter
@@ -77,6 +78,8 @@ _FILLING = """
         FROM blocks WHERE volume = ? AND number >= ?
     ) WHERE size >= ? LIMIT 1
 """
+_SEALED = "CREATE TABLE IF NOT EXISTS sealed (volume INTEGER PRIMARY KEY, stop INTEGER NOT NULL)"
+_HAS_SEALED = "SELECT 1 FROM sqlite_master WHERE name = 'sealed'"
 _SECOND_OF = "SELECT second FROM blocks WHERE volume = ? AND number = ?"
 # What SQLite and the disk raise, and what a damaged file's values raise where they are used.
 _ERRORS = (
@@ -129,7 +132,7 @@ def _fullest(
 class SummaryStore:
     """Every method blocks, and raises `DiskError`. Any thread may call them.
 
-    `on_disk`, `tails` and `unsaved` are replaced and never changed, so any thread may read them.
+    Its public values are replaced and never changed, so any thread may read them.
     """
 
     def __init__(self, folder: Path, data_dir: Path) -> None:
@@ -138,7 +141,8 @@ class SummaryStore:
         self.tails: Mapping[int, range] = {}
         self.segments = Segments(folder / FOLDER)
         self.unarchived_day: int | None = None  # the first with summaries that an archive may lack
-        self._broken: frozenset[int] = frozenset()  # volumes with blocks beyond their counts
+        self.broken: Counts = {}  # the volumes that have lost blocks, and where the rest end
+        self._sealed: Counts = {}  # as `sealed_ends`
         # This hub's own blocks that its disk has yet to take. They are read like any others.
         self.unsaved: tuple[AuditBlock, ...] = ()
         self._data_dir = data_dir
@@ -169,7 +173,7 @@ class SummaryStore:
         """Says so if segments of that day or later are known to be missing. This does not block."""
         if self.segments.is_restoring:
             return "a restore has yet to copy older summaries; if it was stopped, run it again"
-        is_broken = any(day_of(volume) >= first_day for volume in self._broken)
+        is_broken = any(day_of(volume) >= first_day for volume in self.broken)
         return f"some files are missing from {self.segments.folder}" if is_broken else None
 
     def add(self, blocks: Iterable[AuditBlock] = (), after_gaps: bool = False) -> None:
@@ -227,6 +231,8 @@ class SummaryStore:
         """Writes the first of these blocks as a segment. It may be called beside a running hub."""
         with self._using_segments() as parquet:
             self._list_segments()
+            if self._writer is None:  # or a tail after a gap would pass for a damaged one
+                self.tails = {volume: numbers}
             where = "volume = ? AND number >= ? AND number < ? ORDER BY number"
             blocks = list(self._select(where, volume, numbers.start, numbers.stop))
             if [block.number for block in blocks] != list(numbers):
@@ -262,6 +268,17 @@ class SummaryStore:
         lacking = (day_of(each) for each in volumes if not self._is_archived(each, archives))
         self.unarchived_day = next(lacking, None)
         first_day = min(first_day, self.unarchived_day or first_day)
+        if old := [volume for volume in self._sealed if day_of(volume) < first_day]:
+            with (
+                suppress(DiskError),
+                self._writing() as database,
+            ):  # a full disk must be freed first
+                with database:
+                    database.execute("DELETE FROM sealed WHERE volume <= ?", [max(old)])
+                self._sealed = {
+                    volume: n for volume, n in self._sealed.items() if volume > max(old)
+                }
+                self._recount(set(old))
         if old := [volume for volume in self.tails if day_of(volume) < first_day]:
             with self._writing() as database:
                 tail = self.tails.get(old[0], range(0))
@@ -271,6 +288,13 @@ class SummaryStore:
         elif old := [volume for volume in self.segments.by_volume if day_of(volume) < first_day]:
             with self._lock, self._on_failure("write to", self.segments.folder):
                 self._recount(self.segments.delete_some(old[0]))
+
+    def sealed_ends(self) -> Counts:
+        """The block after the last that each volume's segments have ever had, until it expires."""
+        with self._reading() as database:
+            has_any = database.execute(_HAS_SEALED).fetchone()
+            rows = database.execute("SELECT volume, stop FROM sealed") if has_any else ()
+            return {int(volume): int(stop) for volume, stop in rows}
 
     def is_rolled_back(self) -> bool:
         """Whether the file lacks the last block that was written of some volume."""
@@ -492,8 +516,13 @@ class SummaryStore:
         if sealed := self.segments.by_volume.get(volume):
             with self._using_segments() as parquet:
                 return list(parquet.names_in(self.segments.folder / sealed[-1].place, sealed[-1]))
-        if lack := self.lack():
-            raise DiskError(lack)
+        if self.segments.is_restoring:
+            raise DiskError(self.lack())
+        if self.tails.get(volume, range(0)).start:
+            tail = self._select("volume = ?", volume)
+            sets = ((*e.answers, *(e.not_excluded or ())) for b in tail for e in summaries_in(b))
+            is_listed = any(isinstance(condition, str) for each in sets for condition in each)
+            return [] if is_listed else [Candidate(UNNAMED.format(0))]  # its segments are lost
         raise damaged(self.path, "a block is missing")
 
     def _list_segments(self) -> None:
@@ -530,8 +559,18 @@ class SummaryStore:
                 if (start := self.segments.safe_end(volume, tail)) > tail.start:
                     database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
                     self._keep(database, volume, range(start, tail.stop))
+            self._note_sealed(database, volumes)
         finally:
             self._recount(volumes)
+
+    def _note_sealed(self, database: sqlite3.Connection, volumes: set[int]) -> None:
+        sealed = (each for v in sorted(volumes) for each in self.segments.by_volume.get(v, ()))
+        in_order = sorted(sealed, key=attrgetter("end"))
+        if ends := {e.volume: e.end for e in in_order if e.end > self._sealed.get(e.volume, 0)}:
+            with suppress(sqlite3.OperationalError), database:  # a full disk must still open
+                database.execute(_SEALED)
+                database.executemany("INSERT OR REPLACE INTO sealed VALUES (?, ?)", ends.items())
+            self._sealed = {**self._sealed, **ends}
 
     def _keep(self, database: sqlite3.Connection, volume: int, kept: range) -> None:
         with database:
@@ -542,16 +581,22 @@ class SummaryStore:
         self._recount({volume})
 
     def _recount(self, volumes: set[int]) -> None:
-        counts, broken = dict(self.on_disk), set(self._broken - volumes)
+        counts, broken = (
+            dict(self.on_disk),
+            {v: n for v, n in self.broken.items() if v not in volumes},
+        )
         for volume in sorted(volumes):
             tail, sealed = self.tails.get(volume, range(0)), self.segments.by_volume.get(volume, ())
             ranges = [(tail.start, tail.stop), *((each.first, each.end) for each in sealed)]
             counts[volume] = end_of_run(ranges)
-            if any(end > counts[volume] for _, end in ranges):
-                broken.add(volume)
+            if (
+                max(last := max(end for _, end in ranges), self._sealed.get(volume, 0))
+                > counts[volume]
+            ):
+                broken[volume] = last
             if not counts[volume]:
                 del counts[volume]
-        self.on_disk, self._broken = counts, frozenset(broken)
+        self.on_disk, self.broken = counts, broken
 
     @contextmanager
     def _using_segments(self) -> Iterator[ModuleType]:
@@ -612,7 +657,7 @@ class SummaryStore:
             if not (type(last[0]) is type(last[1]) is type(first) is int and 0 <= last[0] < volume):
                 raise damaged(self.path, "its index is out of order")
             volume, tails[volume] = last[0], range(first, last[1] + 1)
-        self.tails = tails
+        self.tails, self._sealed = tails, self.sealed_ends()
         self.segments.look(at_all=True)
-        self._trim(database, {*tails, *self.segments.by_volume})
+        self._trim(database, {*tails, *self.segments.by_volume, *self._sealed})
         return database

@@ -8,7 +8,7 @@ taken for a disk's.
                         waits for twice as long again as copies have lately taken. Or busy hubs,
                         whose copies are slow, would each send and write several times as much.
     after 0.25 s        The batch is *late*, as it is at once if no other hub is linked. It goes to
-                        the nodes, and leaves once they and one hub's journal or store have it: see
+                        the nodes, and leaves once they and one hub's journal have it: see
                         deposits.py. Until two journals have it, later batches are late at once.
     after 2 s           Its answers are refused, and so is every question until it could leave.
                         Other hubs may have its summaries, so a withdrawal of each follows them.
@@ -67,7 +67,7 @@ class TwoDisks:
         self.deposits = Deposits(seals, peers, links, epochs, self._on_disk)
         self.indexer = Indexer(store, exchange, journal, entries, self.copies, draws)
         self._draws = draws
-        self._journal, self._exchange, self._name = journal, exchange, peers.own_name
+        self._journal, self._name = journal, peers.own_name
         self._numbers = count(1)
         self._newest = Batch(0)
         self._is_gathering = False
@@ -155,6 +155,8 @@ class TwoDisks:
                 self.copies.forget_nearest()
                 if self._late:
                     self._retry(self._late)
+            elif self._late and not self._late.journals and self._journal.is_idle:
+                self._send_off(self._late, to_all=True)  # so that a mended disk soon ends refusals
             await asyncio.sleep(to_next_tick_s(_TICK_S))
 
     def _retry(self, batch: Batch) -> None:
@@ -185,9 +187,7 @@ class TwoDisks:
             return True
         if not self._is_alone():
             return False
-        stores = self._exchange.stores_with(batch.counts) if batch.counts else ()
-        is_on_one = bool(batch.journals or stores)
-        return is_on_one and (batch.is_deposited or not self.deposits.are_possible)
+        return bool(batch.journals) and (batch.is_deposited or not self.deposits.are_possible)
 
     def _step(self) -> None:
         for batch in list(self._waiting):
@@ -222,7 +222,7 @@ class TwoDisks:
         batch.lots, batch.sealed = lots_of(batch.pending), b""
 
     def _end(self, batch: Batch, *, may_leave: bool) -> None:
-        assert not may_leave or batch.journals or batch.counts, "no disk has its record"
+        assert not may_leave or batch.journals, "no disk has its record"
         self._waiting.pop(batch, None)
         for answer in batch.answers:
             if not answer.done():

@@ -1,12 +1,14 @@
 """The audit summaries in a backup: the tails' blocks, and the segments.
 
 A backup to a folder puts segments beside its ZIP file, where later backups find them and copy only
-the new ones. A backup to a file holds them all.
+the new ones. Each also reads some of the old ones, by chance, and mends any that has rotted. A
+backup to a file holds them all.
 
 A restore needs the hub stopped only for the blocks, and for the few segments that those follow. It
 copies the rest, newest first, while the hub may run.
 """
 
+import random
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
@@ -27,6 +29,7 @@ from concordance.wire.messages import AuditBlock
 _BLOCKS, _SEGMENT, _LISTING = "summaries-", "segment-", "segments.json"
 LIMITS_BYTES = {"summaries": 16 << 20, "segment": 512 << 20, _LISTING: 256 << 20}
 _BLOCKS_BYTES = 4 << 20  # in one file
+_CHECKED_BYTES, _CHECKED_SHARE = 1 << 30, 1 / 30  # of the segments, added up
 
 _decode_blocks = msgspec.msgpack.Decoder(list[AuditBlock]).decode
 
@@ -35,7 +38,7 @@ def pack(
     summaries: SummaryStore, archive: zipfile.ZipFile, beside: Path | None, gaps: list[str]
 ) -> int:
     """Returns how many answers the backup holds, and adds to `gaps` what it lacks."""
-    answers, names = 0, []
+    answers, names, sealed = 0, [], summaries.sealed_ends()
     starts, ends = dict[int, int](), dict[int, int]()  # of the tails
     for number, blocks in enumerate(_in_files(summaries)):
         answers += _answers_in(blocks)
@@ -46,10 +49,11 @@ def pack(
     held, shared = summaries.segments, Segments(beside / FOLDER) if beside else None
     try:
         held.look(at_all=True)
+        share = _CHECKED_SHARE + _CHECKED_BYTES / (1 + sum(each.size_bytes for each in held))
         for segment in held:
             if not shared:
                 archive.writestr(_SEGMENT + segment.name, held.read(segment), compresslevel=0)
-            elif not shared.has_file(segment):
+            elif not shared.has_file(segment, is_read=random.random() < share):
                 shared.write(segment, held.read(segment))
             answers += segment.answers
             names.append(segment.name)
@@ -61,9 +65,12 @@ def pack(
     def is_broken(volume: int) -> bool:
         ranges = [(each.first, each.end) for each in held.by_volume.get(volume, ())]
         ranges.append((starts.get(volume, 0), ends.get(volume, 0)))
-        return end_of_run(ranges) < max(end for _, end in ranges)
+        return end_of_run(ranges) < max(sealed.get(volume, 0), *(end for _, end in ranges))
 
-    if held.is_restoring or any(map(is_broken, {*held.by_volume, *starts})):
+    sealed = {
+        v: sealed[v] for v in sealed.keys() & summaries.sealed_ends()
+    }  # some may have expired
+    if held.is_restoring or any(map(is_broken, {*held.by_volume, *starts, *sealed})):
         gaps.append(f"the backup lacks some summaries, since {held.folder} does")
     if names:
         archive.writestr(_LISTING, msgspec.json.encode(names))

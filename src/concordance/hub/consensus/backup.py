@@ -26,7 +26,7 @@ from typing import IO, NamedTuple
 
 import msgspec
 
-from concordance.durable import creating, make_folder
+from concordance.durable import creating, make_folder, sync_path
 from concordance.epoch.codec import decode_records
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.state import Entry, Promise, State, entry_of, merge, named_in
@@ -139,6 +139,18 @@ def back_up(
         except _Overtaken:
             continue
     raise ConcordanceError("epochs kept being pruned while they were copied; back up again")
+
+
+def named_place(name: str) -> Path:
+    """A name that ends in a slash is a folder's. That is made if need be, but not its parent."""
+    place = Path(name)
+    if os.path.basename(name) in ("", ".") and not place.is_dir():  # noqa: PTH119
+        try:
+            place.mkdir(0o700)
+            sync_path(place.parent)
+        except OSError as error:
+            raise DiskError(f"cannot make the folder {place}: {error.strerror}") from error
+    return place
 
 
 def new_file(target: Path) -> Path:
