@@ -359,7 +359,10 @@ class Hub:
     async def admit(self, token="admin", role="admin"):
         """Let a request in, and check that this hub then has every acknowledged order."""
         acknowledged = dict(self.world.orders)
-        caller = await self.access.authorize(f"Bearer {token}", role, writes=True)
+        shown = f"Bearer {token}"
+        caller = await self.access.authorize(
+            shown, role, writes=True, confirms=role in ("read", "admin")
+        )
         if role == "admin":
             self.world.check_orders(self, acknowledged)
         return caller

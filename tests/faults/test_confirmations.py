@@ -47,10 +47,13 @@ def test_a_cut_off_hub_is_no_reason_for_a_404_or_a_stale_diagnosis(make_rig):
                 assert "may be outdated" in printed.stderr
                 with pytest.raises(NotSaved, match=f"{C} is out of reach"):
                     client.confirm(*new, "gout")
-                with pytest.raises(NotFound):
+                with pytest.raises(NotSaved, match=f"{C} is out of reach"):  # it may hold any
                     client.confirm(old[0] + "0", old[1], "gout")
         eventually(lambda: all(each.connected for each in cluster.status(A).replicas))
         assert client.confirm(*new, "gout").answer.text == "gout"
+        eventually(lambda: not client.audit().unread_hubs)
+        with pytest.raises(NotFound):
+            client.confirm(old[0] + "0", old[1], "gout")
 
 
 def test_a_late_copy_of_a_write_undoes_no_later_one(make_rig):

@@ -88,8 +88,8 @@ async def test_overlapping_answers_share_blocks(a, *_):
 async def test_no_confirmation_is_saved_while_one_disk_alone_has_its_answer(a, b, c):
     hub = mock.Mock(required_audit=lambda: a.audit, confirmations=mock.AsyncMock())
     hub.confirmations.sample = mock.Mock(has=lambda _: False)
-    hub.currency, hub.epochs = mock.AsyncMock(), mock.AsyncMock()
-    hub.epochs.wait_for.return_value.calibration.catalogue = None
+    epoch = mock.Mock(calibration=mock.Mock(catalogue=None))
+    hub.epochs = mock.AsyncMock(served={"default": epoch})
 
     async def confirm():
         (summary,) = (await a.audit.search(0, LAST_MS)).answers

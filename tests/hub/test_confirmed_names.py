@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -106,11 +107,9 @@ def is_covered(name, old, new, **moved):
     async def load(number):
         return SimpleNamespace(calibration=first)
 
-    async def wait_for():
-        record = SimpleNamespace(number=2, calibration_digest=b"")
-        return SimpleNamespace(record=record, calibration=second)
-
-    diagnoses = ServedDiagnoses(SimpleNamespace(load=load, wait_for=wait_for))
+    record = SimpleNamespace(number=2, calibration_digest=b"")
+    active = SimpleNamespace(record=record, calibration=second)
+    diagnoses = ServedDiagnoses(SimpleNamespace(load=load, whole=AsyncMock(), active=active))
     return asyncio.run(diagnoses.read(name, [Candidate(*old[0])], 1))[1]
 
 

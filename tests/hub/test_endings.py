@@ -20,6 +20,14 @@ def test_a_stored_page_gives_its_ending_which_no_calibration_need_heed(tmp_path)
     assert removed.stamps == {1_800_000_000_000_001}
 
 
+def test_an_ending_marks_a_restored_draw_as_erased_so_that_it_is_not_excused(tmp_path):
+    confirmations, removed = StandingOrders(tmp_path), RemovedCases(StandingOrders(tmp_path), b"")
+    confirmations.merge(dict.fromkeys(["sampled/a", "sampled/b"], Order(0, '[0.25,""]')))
+    removed.end(["confirmed/a"], 1)
+    asyncio.run(erasure_witness.ErasureWitness(confirmations, removed).carry_out())
+    assert confirmations.of("confirmed") == {"a": None}
+
+
 def test_an_erasure_whose_hub_stopped_at_once_reaches_the_nodes_pages(tmp_path, monkeypatch):
     monkeypatch.setattr(erasure_witness, "_NOTE_EVERY_S", 0)
     orders, confirmations = StandingOrders(tmp_path), StandingOrders(tmp_path)

@@ -43,10 +43,10 @@ def test_only_a_group_that_is_clearly_under_is_called_out_and_names_stay_text():
 
 
 def test_each_group_gets_a_verdict_and_refused_and_ungrouped_questions_keep_their_rows():
-    totals = AnswerTotals([], checks_seen=True)
+    totals = AnswerTotals([])
     for group, hits, misses in [("good", 980, 20), ("bad", 80, 20), ("few", 20, 0), (None, 9, 1)]:
         for right in "a" * hits + "b" * misses:
-            totals.add(LabelledQuestion("q", right, group=group), answer())
+            totals.add(LabelledQuestion("q", right, group=group), answer(), False)
     for group in ("good", "lost", "lost"):
         totals.refused(LabelledQuestion("q", "a", group=group), Unreachable("no hub"))
     found = totals.conclude(1133)
@@ -85,13 +85,23 @@ def test_coverage_is_not_called_a_success_if_most_sets_rule_little_out(source, w
 
 
 def test_the_calibrations_own_questions_are_warned_of_and_prove_nothing():
-    totals = AnswerTotals([], checks_seen=True)
+    totals = AnswerTotals([])
     for number in range(1000):
-        totals.add(LabelledQuestion(f"case {number}", "a"), answer(), is_seen=number < 990)
+        totals.add(LabelledQuestion(f"case {number}", "a"), answer(), is_used=number < 990)
     found = totals.conclude(1000)
     assert (found.coverage, found.verdict, found.groups) == (1, "unclear", [])
     page = render(found, "cases.csv")
     assert "The calibration used 990 of these" in page and "told from 10 new questions" in page
+
+
+def test_a_bridges_sets_are_warned_of_and_prove_nothing():
+    totals, served = AnswerTotals([]), answer()
+    served.bridged = True
+    for number in range(1000):
+        totals.add(LabelledQuestion(f"case {number}", "a"), served, is_used=False)
+    found = totals.conclude(1000)
+    assert (found.verdict, found.seen_in_calibration, found.bridged) == ("unclear", 0, 1000)
+    assert "1,000 sets also held the last one" in render(found, "cases.csv")
 
 
 def test_a_stratum_counts_the_set_and_those_not_excluded_together():

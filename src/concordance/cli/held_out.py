@@ -1,6 +1,5 @@
 """`calibrate --hold-out`: the cases that a calibration does without, and its evaluation on them."""
 
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,9 +10,8 @@ from concordance.cli.terminal import say, warn
 from concordance.client.blocking import Client
 from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
-from concordance.wire.api import EpochSummary, LabelledQuestion
+from concordance.wire.api import LabelledQuestion
 
-_LOOK_S = 0.5
 _NOTHING_PROVEN = (
     "No coverage is proven, so these figures say nothing of live questions. Until typed cases or "
     "confirmed diagnoses prove an epoch, hubs give no sets, and only leads to those who ask."
@@ -47,7 +45,9 @@ class HeldOut:
         self, client: Client, profile: Path | None, *, allow_named_diagnoses: bool, as_json: bool
     ) -> None:
         """Call it once the epoch is active. Drawn cases never count toward its coverage."""
-        tell, epoch = warn if as_json else say, _past_its_bridge(client)
+        tell = warn if as_json else say
+        if not (epoch := client.summary()):
+            raise ConcordanceError("no epoch is active to evaluate; see `concordance status`")
         cases = [each for each in self.cases if epoch.unproven or not each.is_drawn]
         if not cases:
             raise ConcordanceError("the epoch is active, but no typed case is left to check it on")
@@ -68,19 +68,6 @@ class HeldOut:
             tell(_NOTHING_PROVEN)
             if self.report:
                 tell(f"So {self.report} was not written.")
-
-
-def _past_its_bridge(client: Client) -> EpochSummary:
-    """A bridge also keeps the last epoch's sets, which would flatter this one's coverage."""
-    has_said = False
-    while (epoch := client.summary()) and epoch.bridges:
-        if not has_said:
-            warn("Waiting about a minute, until sets no longer hold those of the last epoch too.")
-            has_said = True
-        time.sleep(_LOOK_S)
-    if not epoch:
-        raise ConcordanceError("no epoch is active to evaluate; see `concordance status`")
-    return epoch
 
 
 def _encoded(cases: list[LabelledQuestion]) -> bytes:

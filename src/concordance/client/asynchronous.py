@@ -412,16 +412,17 @@ class AsyncClient:
 
     async def summary(self, *, service: str | None = None) -> api.EpochSummary | None:
         """The service's members and settings in the active epoch, if that has it."""
-        epoch = (await self.status(service=service)).epoch
+        epoch = (await _patiently(partial(self._status, service, "?current=true"))).epoch
         wanted = service or self.profile.service or api.DEFAULT_SERVICE
         return epoch if epoch and epoch.service == wanted else None
 
     async def status(self, *, service: str | None = None) -> api.Status:
         """One hub's view. A hub whose epoch is below `highest_epoch` is passed over."""
-        return await _patiently(partial(self._status_unless_behind, service))
+        return await _patiently(partial(self._status, service))
 
-    async def _status_unless_behind(self, service: str | None) -> api.Status:
-        status = await self._read(self._in(service, "/v1/status"), self._any_token, api.Status)
+    async def _status(self, service: str | None, query: str = "") -> api.Status:
+        path = self._in(service, f"/v1/status{query}")
+        status = await self._read(path, self._any_token, api.Status)
         if not self._saw(own := status.epoch.number if status.epoch else status.active_epoch):
             where = f"epoch {own}" if own else "no epoch"
             detail = f"{status.hub} is in {where}, but {self.highest_epoch} has been served"

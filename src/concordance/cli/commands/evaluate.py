@@ -1,5 +1,6 @@
 """`concordance evaluate`."""
 
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -13,11 +14,14 @@ from concordance.cli.app import (
     UnprovenOption,
     app,
 )
-from concordance.cli.terminal import progress, say, say_json, say_table
+from concordance.cli.terminal import progress, say, say_json, say_table, warn
 from concordance.errors import ConcordanceError
 
 if TYPE_CHECKING:
+    from concordance.client.blocking import Client
     from concordance.measure.evaluation.totals import Evaluation
+
+_LOOK_S, _MOST_LOOKS = 0.5, 600  # with most replicas down, a bridge does not end
 
 
 @app.command()
@@ -54,6 +58,7 @@ def evaluate(
         labelled = read_for_epoch(
             client, file, with_lists, allow_named_diagnoses, skips_lacking=True
         )
+        _wait_for_any_bridge(client)
         with progress("Asking") as show:
             questions, repeats = labelled.questions, labelled.repeats
             found = asking.evaluate(
@@ -72,6 +77,16 @@ def evaluate(
         say(*verdicts.on_leads(found))
     if not (found.answered or found.leads):
         raise ConcordanceError(f"no question was answered: {found.first_refusal}")
+
+
+def _wait_for_any_bridge(client: "Client") -> None:
+    """A bridge also keeps the last epoch's sets, which would flatter this one's coverage."""
+    for look in range(_MOST_LOOKS):
+        if not ((epoch := client.summary()) and epoch.bridges):
+            return
+        if not look:
+            warn("Waiting about a minute, until sets no longer hold those of the last epoch too.")
+        time.sleep(_LOOK_S)
 
 
 def check_report(report: Path, questions: Path) -> None:

@@ -29,7 +29,6 @@ from concordance.wire.api import (
     Held,
     Revision,
     account_of,
-    hub_of,
     service_of,
     time_of_answer,
 )
@@ -190,8 +189,7 @@ class Confirming:
         return as_json(Done.of(outcome, remark if behind else None))
 
     async def _catch_up(self, caller: TokenEntry) -> None:
-        """No node vouches for this request, so a majority must show that its token stands."""
-        await self._hub.currency.read_majority()
+        """The token may be revoked while its request waits for a place, or for the others."""
         await self._store.read_majority()
         self._hub.tokens.check_again(caller)
 
@@ -211,7 +209,7 @@ class Confirming:
             number = audit.exchange.start_round()
             if summary := await _find(audit, answer_id, _LATER_PAUSES_S):
                 return summary
-            doubt = self._doubt(audit, answer_id, audit.exchange.unread(number))
+            doubt = self._doubt(audit, audit.exchange.unread(number))
             if summary := await _find(audit, answer_id, (0,)):  # it may have come since the last
                 return summary
             if doubt and not audit.exchange.retention.has_expired(time_ms):
@@ -220,23 +218,16 @@ class Confirming:
         detail = "no such answer is on record: the id is wrong, or older than `audit.keep_days`"
         raise HubRefusal("not_found", detail)
 
-    def _doubt(self, audit: Audit, answer_id: str, unread: list[str]) -> str | None:
-        """Why this hub may lack the answer's summary, though another has it."""
+    def _doubt(self, audit: Audit, unread: list[str]) -> str | None:
+        """Why this hub may lack a summary that another has.
+
+        Any hub may be alone in holding one: it was the second disk, and the first has been lost.
+        """
         behind = list(filter(self._hub.peers.is_connected, unread))
-        if silent := [e for e in self._holders(answer_id) if e in unread and e not in behind]:
+        if silent := [e for e in unread if e not in behind]:
             return f"{', '.join(silent)} is out of reach"
         copying = f"it has yet to catch up with {', '.join(behind)}" if behind else None
         return audit.lag or audit.exchange.cannot_copy or copying
-
-    def _holders(self, answer_id: str) -> list[str]:
-        """The other hubs that may be alone in holding the answer's summary."""
-        peers, origin = self._hub.peers, hub_of(answer_id)
-        if origin == peers.own_name and self._hub.currency.voting:
-            return []
-        if origin in self._hub.currency.voters():
-            return [origin]
-        # It may have lost its disk, after only one replica had copied the summary.
-        return [*peers.names, *([origin] if origin in peers.answering else [])]
 
 
 async def _find(audit: Audit, answer_id: str, pauses_s: tuple[float, ...]) -> AuditSummary | None:

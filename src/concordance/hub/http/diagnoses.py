@@ -5,9 +5,10 @@ from contextlib import suppress
 
 from concordance.epoch.record import Calibration, CalibrationQuestion
 from concordance.hub.cases.editions import Edition
+from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.refusal import HubRefusal
-from concordance.wire.api import Candidate
+from concordance.wire.api import UNCHANGED, Candidate
 from concordance.wire.catalogue import Catalogue, Condition, fold
 
 _UNKNOWN = "the diagnosis is no id or text in the catalogue, nor a synonym"
@@ -96,7 +97,9 @@ class ServedDiagnoses:
         self, name: str, held: list[Candidate], given_in: int = 0
     ) -> tuple[Candidate, bool]:
         """The condition so named, and whether a set of that epoch held it. 0: any epoch."""
-        epoch = await self._epochs.wait_for()
+        await self._epochs.whole.wait_for()
+        if not (epoch := self._epochs.active or await self._before_removal(given_in)):
+            return Diagnoses(Calibration(())).read(name, held)
         async with self._building:
             if self._kept is None or self._kept[0] != epoch.record.calibration_digest:
                 diagnoses = await asyncio.to_thread(Diagnoses, epoch.calibration)
@@ -113,6 +116,15 @@ class ServedDiagnoses:
             if was := _listed_as(name, then):
                 covered = was.text in (each.text for each in held)
         return named, covered
+
+    async def _before_removal(self, given_in: int) -> Epoch | None:
+        """A removed service's answer is read in its own epoch. None: only its set is left."""
+        try:
+            return await self._epochs.load(given_in) if given_in else None
+        except HubRefusal as refusal:
+            if refusal.problem.cause == "pruned":
+                return None
+            raise HubRefusal("not_saved", f"{refusal}; {UNCHANGED}") from refusal
 
     async def _catalogue_of(self, number: int) -> Catalogue | None:
         """None if the epoch is pruned. Epochs with equal catalogues share one copy."""

@@ -33,6 +33,7 @@ _FOR = {
 _ALSO = {"name": "also", "in": "query", "schema": {"type": "string", "examples": ["north,south"]}}
 _MEMBER = {"name": "member", "in": "query", "schema": {"type": "string"}}
 _MIN_EPOCH = {"name": "min_epoch", "in": "query", "schema": {"type": "integer"}}
+_CURRENT = {"name": "current", "in": "query", "schema": {"type": "boolean"}}
 _BEFORE = {"name": "before_s", "in": "query", "schema": {"type": "integer", "minimum": 0}}
 _REVISION = {"name": "revision", "in": "query", "schema": {"type": "integer", "minimum": 1}}
 _REQUEST = {"name": "request", "in": "query", "schema": {"type": "string", "minLength": 8}}
@@ -98,7 +99,9 @@ _OPERATIONS = {
     "checks": _Operation(
         "post", "/v1/checks", "Say what to check next, and reorder a set by what was learnt",
         api.Checks, api.ChecksRequest, ("epoch_not_ready", "not_calibrated"), role="ask"),
-    "status": _Operation("get", "/v1/status", "This hub's view", api.Status, role="any"),
+    "status": _Operation(
+        "get", "/v1/status", "This hub's view", api.Status, codes=("invalid_request",), role="any",
+        query=(_CURRENT,)),
     "announce_stops": _Operation(
         "post", "/v1/stops", "Keep places in the budget for nodes that will stop", api.Status,
         api.StopRequest, role="ask"),

@@ -1,4 +1,10 @@
-"""The routes, each with the role that it needs, and errors as problem documents."""
+"""The routes, each with the role that it needs, and errors as problem documents.
+
+A hub that is cut off may have missed a revocation or an epoch. So before it serves a token, it
+shows that it is current, or else says 503, which sends the caller elsewhere. Two kinds of route
+differ. An answer shows that by its nodes' replies, so only a question's refusal waits for it. And
+the status and metrics are a hub's own view, which operators need most when it is cut off.
+"""
 
 import re
 from collections.abc import Awaitable, Callable, Mapping
@@ -48,6 +54,10 @@ _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is
 _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
 _TOKEN = "/v1/tokens/{name}"
 _RESUMPTIONS = "/v1/resumptions"
+_QUESTIONS = _ANSWERS, "/v1/reasons"
+_STATUS = "/v1/status"
+_OWN_VIEW = _STATUS, "/metrics", "/openapi.json"
+_FINAL = "invalid_request", "not_found", "not_proven"  # for which no caller tries another hub
 # POSTs that each hub takes for itself.
 _SAVING_NOTHING = (
     _ANSWERS,
@@ -89,7 +99,7 @@ class Routes:
             _route("GET", "/health/ready", asking.ready),
             *both("POST", "/v1/reasons", "ask", Reasoning(hub).reasons),
             *both("POST", "/v1/checks", "ask", Checking(hub.epochs).checks),
-            *both("GET", "/v1/status", "any", asking.status),
+            *both("GET", _STATUS, "any", asking.status),
             route("POST", "/v1/stops", "ask", asking.announce_stops),
             *both("GET", "/v1/catalogue", "ask", asking.catalogue),
             *both("GET", "/v1/edition", "ask", Editions(hub.epochs).current),
@@ -207,6 +217,7 @@ class Routes:
 
     def _guarded(self, methods: str, path: str, role: Need, endpoint: Endpoint) -> _Route:
         counting = "revisions" if path.endswith("-revisions") else "requests"
+        is_question, is_gated = path in _QUESTIONS, path not in _QUESTIONS + _OWN_VIEW
         if self._hub.config.spans_to:
             from concordance.hub.http.tracing import traced
 
@@ -219,11 +230,16 @@ class Routes:
             shown = request.head.headers.get("authorization", "")
             try:
                 writes = request.method not in ("GET", "HEAD")
-                token = await self._access.authorize(shown, role, writes=writes, counting=counting)
+                confirms = _wants_current(request) if path == _STATUS else is_gated
+                token = await self._access.authorize(
+                    shown, role, writes=writes, counting=counting, confirms=confirms
+                )
                 request.caller.identified(account_of(token.name))
                 needs_replica = writes or path == _CONFIRMATION
                 if needs_replica and not self._takes(path, request):
                     return self._to_replica(request.head)
+                if is_question:
+                    return await self._asking_with(endpoint, request, token)
                 saves = writes and path not in _SAVING_NOTHING
                 response = await self._actions.run(saving if saves else endpoint, request, token)
                 if role in ("read", "admin") and request.method == "GET":
@@ -239,6 +255,20 @@ class Routes:
                 raise
 
         return _route(methods, path, guarded)
+
+    async def _asking_with(
+        self, endpoint: Endpoint, request: ReceivedRequest, token: TokenEntry
+    ) -> Response:
+        """A refusal is final only if it is by the newest epoch."""
+        known = self._hub.epochs.newest_known
+        try:
+            return await endpoint(request, token)
+        except HubRefusal as refusal:
+            if refusal.problem.code in _FINAL:
+                await self._access.require_current(token)
+                if self._hub.epochs.newest_known != known:
+                    raise HubRefusal("epoch_not_ready", "the epoch has just changed") from None
+            raise
 
     def _takes(self, path: str, request: ReceivedRequest) -> bool:
         """With no replica to send it to, an answering-only hub takes a token's revocation too."""
@@ -265,6 +295,12 @@ def _service_asked(head: Head) -> str | None:
     if head.path == _ANSWERS:
         return DEFAULT_SERVICE
     return match[1] if (match := _SERVICES_ANSWERS.fullmatch(head.path)) else None
+
+
+def _wants_current(request: ReceivedRequest) -> bool:
+    if (wish := request.query_params.get("current", "false")) not in ("true", "false"):
+        raise HubRefusal("invalid_request", "`current` is true or false")
+    return wish == "true"
 
 
 def _route(methods: str, path: str, endpoint: PublicEndpoint) -> _Route:

@@ -349,7 +349,8 @@ class ConfirmationStore:
 
     def is_erased(self, answer_id: str) -> bool:
         """Whether the answer can no longer be confirmed."""
-        return self._entries.of("confirmed").get(answer_id, "") is None
+        is_marked = self._entries.of("confirmed").get(answer_id, "") is None
+        return is_marked or bool(self._witness and self._witness.has_ended(_CONFIRMED + answer_id))
 
     async def confirm(self, answer_id: str, confirmation: Confirmation, attempt: Attempt) -> None:
         """Replaces another only if the attempt names a revision. Call `read_majority` first."""

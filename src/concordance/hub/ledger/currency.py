@@ -2,8 +2,8 @@
 
 The invariant
 -------------
-Once an order is *acknowledged*, no hub acts without it on a question or an admin request that
-starts later. That holds whatever the clocks say, with up to A lying nodes, and while only a
+Once an order is *acknowledged*, no hub acts without it on any request that starts later, but for
+its own status. That holds whatever the clocks say, with up to A lying nodes, and while only a
 minority of replicas have lost writes and not yet recovered. An order goes through these stages:
 
     given          A majority has agreed on its entry in the ledger: hub/ledger/core.py.
@@ -33,8 +33,8 @@ Without a majority, the hub reads the earlier members instead: K - A of them, co
 new epoch, show no higher mark than its own. An honest one of those was among the 2A + 1 who echoed
 an acknowledged order's mark in the old epoch. It did that first, so it has the mark now.
 
-A hub confirms once before it trusts anyone, and again for each admin request. A question needs no
-round of its own: its answer takes 2A + 1 confirmed replies, and each node shows its mark first.
+A hub confirms once before it trusts anyone, and again for each request. An answer needs no round of
+its own: it takes 2A + 1 confirmed replies, and each node shows its mark first.
 
 An answering-only hub gives no orders, and confirms in the same two ways.
 
@@ -265,15 +265,18 @@ class Currency:
             log.warning("nodes have seen orders that no replica held; taking them back")
             await self.incarnations.begin(lambda: shown <= self._orders.mark)
 
-    async def confirm(self) -> bool:
-        """Whether either way shows that this hub holds every order acknowledged so far."""
-        number = self.exchange.start_round()
+    async def confirm(self, *, is_urgent: bool = True) -> bool:
+        """Whether either way shows that this hub holds every order acknowledged so far.
+
+        Unless it `is_urgent`, it waits only briefly, and is no reason to form a view.
+        """
+        number, probe = self.exchange.start_round(), self._pins.probe + 1
         if await self.changes.until(lambda: self.exchange.is_answered(number), _PEERS_FIRST_S):
             return True
-        probe = self._pins.start_probe()
-        return await self._wait(
-            lambda: self.exchange.is_answered(number) or self._nodes_confirm(probe)
-        )
+        if self._pins.probe < probe:  # any that left since will do, so a flood starts few
+            self._pins.start_probe()
+        wait = self._wait if is_urgent else partial(self.changes.until, timeout_s=SHORT_WAIT_S)
+        return await wait(lambda: self.exchange.is_answered(number) or self._nodes_confirm(probe))
 
     def _nodes_confirm(self, probe: int) -> bool:
         if (record := self._epochs.settled_record) is None or self._pins.is_behind:

@@ -38,9 +38,12 @@ class ErasureWitness:
         self._by_ending.pop(self._removed.keys_of_ending(key)[0], None)
 
     def note(self, key: str) -> None:
-        """Call before the confirmation under this key is erased."""
-        if (held := self._confirmations.entries.get(key)) and held.value:
-            self._unnoted.add(key)
+        """Call before this key is erased, whether or not it has a confirmation."""
+        self._unnoted.add(key)
+
+    def has_ended(self, key: str) -> bool:
+        """Whether it was erased, even if a restore has brought back a map that never had it."""
+        return self._removed.has_ended(key)
 
     async def run(self) -> None:
         """Works both ways, until cancelled."""
@@ -61,14 +64,16 @@ class ErasureWitness:
             log.warning("nodes keep no more erasures, so repeat these after any restore")
 
     async def carry_out(self) -> None:
-        """Erases each confirmation that has an ending."""
+        """Erases each confirmation that has an ending, and that of each such sampled answer."""
         held, removed = self._confirmations, self._removed
         while self._read < len(held.log):
             keys = held.log[self._read : self._read + _HASHES_AT_ONCE]
             self._read += len(keys)
-            for key in (each for each in keys if each.startswith(_CONFIRMED)):
-                ending = removed.keys_of_ending(key)[0]
-                if held.entries[key].value:
+            for kind, _, answer_id in (each.partition("/") for each in keys):
+                if kind not in ("confirmed", "sampled"):
+                    continue
+                ending = removed.keys_of_ending(key := _CONFIRMED + answer_id)[0]
+                if key not in held.entries or held.entries[key].value:
                     self._by_ending[ending] = key
                     continue
                 self._by_ending.pop(ending, None)

@@ -19,6 +19,8 @@ from concordance.wire.calls import NO_PATIENT
 _REFUSALS_TO_GIVE_UP = 20  # with not one answer
 _OWN_FAULTS = "invalid_request", "not_proven"  # which say nothing of the next question
 
+_Seen = dict[int, list[bool] | None]  # by epoch
+
 
 def evaluate(
     profile: Profile,
@@ -35,7 +37,7 @@ def evaluate(
     """
 
     async def add_up(
-        client: AsyncClient, window: InFlightLimit, totals: AnswerTotals, seen: list[bool]
+        client: AsyncClient, window: InFlightLimit, totals: AnswerTotals, seen: _Seen
     ) -> None:
         async def ask(at: int) -> AnswerOrLeads:
             asked = questions[at]
@@ -50,7 +52,10 @@ def evaluate(
         async with aclosing(in_order(ask, range(len(questions)), window)) as results:
             async for at, result in results:
                 if isinstance(result, Answer):
-                    totals.add(questions[at], result, seen[at])
+                    if result.epoch not in seen:  # it may have another calibration
+                        seen[result.epoch] = await _seen(client, result.epoch, questions)
+                    used = seen[result.epoch]
+                    totals.add(questions[at], result, used[at] if used else None)
                     on_answer(questions[at], result)
                 elif isinstance(result, Leads):
                     totals.add_leads(questions[at], result)
@@ -66,12 +71,10 @@ def evaluate(
             epoch = await client.summary()
             window = InFlightLimit(epoch.deadline_ms if epoch else DEFAULT_DEADLINE_MS)
             catalogue = await client.catalogue() if epoch and epoch.conditions else []
-            seen = await _seen(client, epoch.number, questions) if epoch else None
+            seen = {epoch.number: await _seen(client, epoch.number, questions)} if epoch else {}
             members, listed = (epoch.members, epoch.default_candidates) if epoch else ([], [])
-            totals = AnswerTotals(
-                members, catalogue, default_candidates=listed, checks_seen=seen is not None
-            )
-            await add_up(client, window, totals, seen or [False] * len(questions))
+            totals = AnswerTotals(members, catalogue, default_candidates=listed)
+            await add_up(client, window, totals, seen)
             return totals.conclude(len(questions), repeats)
 
     return asyncio.run(run())

@@ -90,6 +90,7 @@ class Evaluation(Struct, kw_only=True):
     nodes: list[NodeFigures]
     lacking: int = 0  # cases that were not asked, since the catalogue lacks their answers
     leads: LeadFigures | None = None  # they count toward no other figure
+    bridged: int = 0  # sets that also held an earlier epoch's, and so count toward no `holds`
 
 
 @dataclass
@@ -163,9 +164,9 @@ class AnswerTotals:
         catalogue: Sequence[Condition] = (),
         *,
         default_candidates: Sequence[str] = (),
-        checks_seen: bool = False,
     ) -> None:
-        self._checks_seen = checks_seen  # whether `add` is told which the calibration used
+        self._seen: int | None = 0
+        self._bridged = 0
         self._is_open = bool(catalogue)
         self._without_list = len(catalogue or default_candidates)  # candidates of such a question
         self._stratum_of = {
@@ -200,8 +201,14 @@ class AnswerTotals:
         self.refusals[failure.code] += 1
         self._first_refusal = self._first_refusal or str(failure)
 
-    def add(self, question: LabelledQuestion, answer: Answer, is_seen: bool = False) -> None:
-        """Counts an answer's coverage and size, and each node's part in it."""
+    def add(self, question: LabelledQuestion, answer: Answer, is_used: bool | None = None) -> None:
+        """Counts an answer's coverage and size, and each node's part in it.
+
+        `is_used` says whether the calibration used the question, if that is known.
+        """
+        self._seen = None if self._seen is None or is_used is None else self._seen + is_used
+        self._bridged += answer.bridged
+        is_seen = is_used or answer.bridged  # either flatters the epoch
         covered = answer.holds(question.answer)
         candidates = len(question.candidates or ()) or self._without_list
         is_wide = 0 < candidates < 2 * len(answer.answers)
@@ -256,7 +263,6 @@ class AnswerTotals:
             for name, sets in self._groups.items()
             if self._groups.keys() != {NO_GROUP}
         ]
-        seen = self.answered - len(self._all.unseen)
         means = map(mean, zip(*self._leads, strict=True))
         return Evaluation(
             leads=LeadFigures(len(self._leads), *means) if self._leads else None,
@@ -269,7 +275,8 @@ class AnswerTotals:
             clearly_under=overall.clearly_under,
             verdict=overall.verdict,
             wide_sets=overall.wide_sets,
-            seen_in_calibration=seen if self._checks_seen else None,
+            seen_in_calibration=self._seen,
+            bridged=self._bridged,
             set_sizes=dict(sorted(Counter(self._all.sizes).items())),
             epochs=sorted(self._epochs),
             refusals=dict(self.refusals),

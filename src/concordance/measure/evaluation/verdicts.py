@@ -31,7 +31,7 @@ def overall(found: Evaluation) -> str:
             f"Coverage fails: it is clearly under {target}. Either these questions differ from "
             "those of the calibration, or more nodes lie than the budget allows."
         )
-    new = found.answered - (found.seen_in_calibration or 0)
+    new = max(found.answered - (found.seen_in_calibration or 0) - found.bridged, 0)
     return f"It can't be told from {new:,} new questions whether coverage reaches {target}."
 
 
@@ -74,6 +74,11 @@ def warnings(found: Evaluation) -> list[str]:
         lines.append(
             "Whether the calibration used these questions was not checked. That takes the "
             "admin token."
+        )
+    if found.bridged:
+        lines.append(
+            f"The epoch had just changed, so {found.bridged:,} sets also held the last one's, and "
+            "the figures flatter it. Evaluate again once `status` shows no bridge."
         )
     if refused := sum(found.refusals.values()):
         lines.append(
