@@ -8,6 +8,8 @@
 
 **Fix.** That asking has its caller's sealed name, and is told with the period's others. A line with a sealed name is a question. The share's number is still not sent, so nodes queue it as before.
 
-**Test.** `test_a_question_that_is_scored_again_for_an_earlier_rule_names_its_caller`.
+Hubs had not given these second lines back after a power cut either, since an entry lacked their ids. They now do.
 
-**Cost.** 80 bytes for each such asking. Hubs still can't give these second lines back after a power cut, since an entry lacks their ids.
+**Test.** `test_a_second_asking_for_an_earlier_rule_names_its_caller_and_is_refilled`.
+
+**Cost.** 80 bytes for each such asking, and its id in the audit entry.

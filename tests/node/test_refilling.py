@@ -112,14 +112,23 @@ def test_a_lost_line_is_not_taken_for_the_same_question_before_its_hub_restarted
 
 @pytest.mark.simulated
 @pytest.mark.long
-def test_a_question_that_is_scored_again_for_an_earlier_rule_names_its_caller(make_consortium):
+def test_a_second_asking_for_an_earlier_rule_names_its_caller_and_is_refilled(make_consortium):
     (consortium := make_consortium(bridge_s=60)).first_epoch()
     index_again(consortium, NODE)
     consortium.command("calibrate")
+    cluster = consortium.cluster
+    synced = (path := files_in(cluster.config(NODE).data_dir)[-1]).read_bytes()
     epoch = consortium.ask("hub-0").epoch
     time.sleep(15)
-    lines = sorted((each.epoch, each.caller) for each in questions(consortium))
-    assert lines == [(1, "ask"), (epoch, "ask")]
+    sent = sorted((each.epoch, each.caller, each.support) for each in questions(consortium))
+    assert [each[:2] for each in sent] == [(1, "ask"), (epoch, "ask")]
+    cluster.kill(NODE)
+    path.write_bytes(synced)
+    cluster.restart(NODE)
+    time.sleep(15)
+    assert sent == sorted(
+        (e.epoch, e.caller, e.support) for e in questions(consortium) if e.refilled
+    )
 
 
 def test_an_erasure_deletes_an_earlier_runs_drafts_and_none_that_is_being_written(tmp_path):

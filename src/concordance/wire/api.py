@@ -874,6 +874,7 @@ class BridgedInput(Struct):
     advice: Advice | None = None
     cohort: int = 0  # as in a trace
     candidates: list[str] = []  # the question's, if only the bridge has a catalogue
+    question_id: int = 0  # of the second asking, as in an entry
 
 
 class AuditEntry(Struct):

@@ -68,12 +68,13 @@ class Crossing:
         return [self._input(*each, silent) for each in self._rules]
 
     def _input(self, earlier: EarlierRule, listed: list[str], silent: set[str]) -> BridgedInput:
-        again = self._asides[earlier.rescored].replies() if earlier.rescored else {}
+        aside = self._asides[earlier.rescored] if earlier.rescored else None
+        again, id = (aside.replies(), aside.question.id) if aside else ({}, 0)
         replies = {name: reply for name, reply in again.items() if name not in silent}
         cohort = earlier.epoch.rule.place_for(self._texts[earlier.epoch], listed)
         advice = earlier.epoch.rule.at(cohort).advice(self._texts[earlier.epoch], listed)
         own_list = [] if earlier.heirs.are_the_same else listed
-        return BridgedInput(earlier.epoch.record.number, replies, advice, cohort, own_list)
+        return BridgedInput(earlier.epoch.record.number, replies, advice, cohort, own_list, id)
 
 
 def _list_for(earlier: PreparedEpoch, listed: list[str], given: Given | None) -> list[str] | None:

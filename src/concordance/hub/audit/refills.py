@@ -21,7 +21,7 @@ from concordance.hub.nodes.callers import longest_unnamed_s
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import entries
-from concordance.wire.api import AuditEntry, account_of, hub_of
+from concordance.wire.api import AuditEntry, BridgedInput, account_of, hub_of
 from concordance.wire.bucket import Bucket
 from concordance.wire.channel import Channel
 from concordance.wire.messages import MAX_GAPS, Refill, RefillWanted, SentLine
@@ -34,6 +34,7 @@ _SLOWEST_BYTES_PER_S = 1 << 20  # of a link
 _GAP_EVERY_S = 60.0  # for one node, after its first few
 
 _Seat = tuple[int, list[str]]  # a node's in one epoch, and the catalogue's texts
+_Asking = AuditEntry | BridgedInput  # a question's first, or its second for an earlier rule
 
 
 class Refills:
@@ -107,11 +108,11 @@ class Refills:
         lines, count, size_bytes, seats = [], 0, 0, dict[tuple[int, str], _Seat | None]()
         while size_bytes < _PIECE_BYTES and (some := await self._read(name, found)):
             count += len(some)
-            for entry in (each for each in some if each.question_id):
-                if (asked_in := (entry.epoch, entry.service)) not in seats:
+            for entry, asked in ((each, one) for each in some for one in _askings(each)):
+                if (asked_in := (asked.epoch, entry.service)) not in seats:
                     seats[asked_in] = await self._seat(name, *asked_in)
-                if (seat := seats[asked_in]) and (reply := entry.replies[seat[0]]) is not None:
-                    lines.append(line := _line(entry, reply, entry.candidates or seat[1], since_s))
+                if (seat := seats[asked_in]) and (line := _line(entry, asked, name, seat, since_s)):
+                    lines.append(line)
                     size_bytes += _size_of([line.hub, line.caller, *line.names, *line.candidates])
             await asyncio.sleep(_REST_S)
         return lines, count, size_bytes
@@ -153,14 +154,26 @@ def _size_of(texts: list[str]) -> int:
     return sum(map(len, texts)) + _BYTES_AN_OBJECT * len(texts)
 
 
-def _line(entry: AuditEntry, reply: bytes, texts: list[str], since_s: float) -> SentLine:
+def _askings(entry: AuditEntry) -> list[_Asking]:
+    askings: list[_Asking] = [entry, *entry.bridged]
+    return [each for each in askings if each.question_id]
+
+
+def _line(
+    entry: AuditEntry, asked: _Asking, name: str, seat: _Seat, since_s: float
+) -> SentLine | None:
+    place, texts = seat
+    reply = asked.replies.get(name) if isinstance(asked, BridgedInput) else asked.replies[place]
+    if reply is None:
+        return None
+    listed = asked.candidates or ([] if texts else entry.candidates)
     return SentLine(
         entry.time_ms / 1000 - since_s,
         hub_of(entry.answer_id),
-        entry.question_id,
-        entry.epoch,
+        asked.question_id,
+        asked.epoch,
         account_of(entry.caller),
-        entry.candidates,
+        listed,
         reply,
-        [texts[place] for place, _ in entries(reply)],
+        [(listed or texts)[at] for at, _ in entries(reply)],
     )

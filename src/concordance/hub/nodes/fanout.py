@@ -87,6 +87,7 @@ class Aside(NamedTuple):
 
     settled: asyncio.Future[Outcome]
     replies: Callable[[], dict[str, bytes]]
+    question: Question
 
 
 class Fanout:
@@ -185,7 +186,7 @@ class Fanout:
                 so_far = flight.batch.replies_to(id)
             return {n: e for n, e in zip(panel.names, so_far, strict=False) if e is not None}
 
-        return Aside(asking.settled, replies)
+        return Aside(asking.settled, replies, asking.question)
 
     def usual_waits_s(self, service: str) -> dict[str, float]:
         """How long each linked node has lately taken over the service's live questions."""
