@@ -145,8 +145,8 @@ def cohorts_of(record: EpochRecord, calibration: Calibration) -> tuple[Cohort, .
     cohorts = record.cohorts or _of_bands(record, calibration)
     if record.guide != "used" or not calibration.guide:
         return cohorts
-    teachers = set(calibration.guide.teachers)  # they set no bar, and may be all the short cases
-    others = (each.asked for each in calibration.cutoff if each.asked.id not in teachers)
+    aside = calibration.guide.set_aside  # which may be all the short cases
+    others = (each.asked for each in calibration.cutoff if each.asked.id not in aside)
     shapes = [shape_of_case(each, cohorts[0].reader) for each in others]
 
     def narrowed(cohort: Cohort) -> Cohort:

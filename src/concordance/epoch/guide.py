@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.reading.findings import Finding
+from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.catalogue import Catalogue
 
 CERTAIN = 1 << 24
@@ -20,7 +21,7 @@ class Guide(msgspec.Struct, frozen=True):
     """As a calibration stores it. hub/guide/ makes it."""
 
     frozen_ms: int  # Unix time, after the last table that it learnt from had come
-    teachers: tuple[str, ...]  # the ids of the cases that set no bar
+    teachers: tuple[str, ...]  # the ids of the cases that taught it, which set no bar
     known: tuple[str, ...]  # those of the other cases that liars may have known by that time
     candidates: tuple[tuple[str, str], ...]  # each one's text, and any id
     # One of release 0.6.0 has these in place of a `model`: see word_guide.py.
@@ -36,6 +37,16 @@ class Guide(msgspec.Struct, frozen=True):
     margin: int = 0  # by which each bar is first lowered: see shared_model/building.py
     ceilings: tuple[int, ...] = ()  # a log chance for each candidate: see shared_model/ceiling.py
     recalled: tuple[str, ...] = ()  # the ids of the cases whose words it has counted
+    # From 0.8.0: see hub/guide/lots.py.
+    share: float = 0.0  # of the cases that faced its lots, which then taught it
+    passed: tuple[str, ...] | None = None  # the ids of the rest of those
+    idle: tuple[str, ...] = ()  # those of later cases that set no bar either
+    service: str = DEFAULT_SERVICE
+
+    @property
+    def set_aside(self) -> set[str]:
+        """The ids of the cases that set no bar."""
+        return {*self.teachers, *self.idle}
 
 
 class Scorer(Protocol):

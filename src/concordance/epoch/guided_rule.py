@@ -6,8 +6,8 @@ pays for no ramp and no muting.
 
 But liars could teach the guide the answers of cases that they knew. So the rank holds for the
 *secret* cases alone, whichever givers lie. The others stay among those that set the bar, since they
-may be the hardest, and they can only lower it. Teaching cases set nothing. If liars seem to have
-taught it the hardest, its *margin* lowers the bar further.
+may be the hardest, and they can only lower it. Teaching and idle cases set nothing. If liars
+seem to have taught it the hardest, its *margin* lowers the bar further.
 
 Liars could also teach it to miss some chosen conditions, while the average holds. So every set also
 holds the *floor*: the set of the epoch's table, which is built for a lower coverage, and which no
@@ -87,11 +87,11 @@ class GuidedRule:
         self._scorer = scorer or scorer_of(guide, catalogue)
         self._parts = RISK_PARTS * (_MODELS_WEIGHED if guide.model else 1)
         self._margin, self._ranks = guide.margin, bool(guide.model)
-        teachers, known = set(guide.teachers), set(guide.known)
-        cases = [each.asked for each in calibration.cutoff if each.asked.id not in teachers]
+        aside, known = guide.set_aside, set(guide.known)
+        cases = [each.asked for each in calibration.cutoff if each.asked.id not in aside]
         strata = catalogue.strata if catalogue and not record.floor else {}
         extra = calibration.extra if strata else ()
-        with_extra = cases + [each.asked for each in extra if each.asked.id not in teachers]
+        with_extra = cases + [each.asked for each in extra if each.asked.id not in aside]
         chances = {each.id: self._counted(each) for each in with_extra}
 
         def rank_and_bar(some: Sequence[CalibrationQuestion]) -> tuple[int, int]:

@@ -82,4 +82,4 @@ def taught(teachers, tables=None, frozen_ms=1):
     outline = record_for(stored := unscored(cases(200, 0)), members=members, budget=BUDGET)
     tables = tables or list(map(honest_table, range(NODES)))
     guide = planning.taught(Cases(outline, stored, {}), Lesson(teachers, True), tables)
-    return replace(guide, frozen_ms=frozen_ms)
+    return replace(guide, frozen_ms=frozen_ms, share=0.0, passed=())  # it drew no lots

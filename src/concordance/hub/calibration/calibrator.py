@@ -22,6 +22,7 @@ from concordance.epoch.record import (
 )
 from concordance.epoch.rule import questions_for_table
 from concordance.epoch.services import fits_beside
+from concordance.hub.calibration.debut import Debut
 from concordance.hub.calibration.fitting import Fitting
 from concordance.hub.calibration.going_back import go_back
 from concordance.hub.calibration.panel import (
@@ -95,7 +96,7 @@ class Calibrator:
         self._shown = shown
         self._planner = Planner(config, orders, epochs, links, confirmations)
         self._epochs = epochs
-        self._scorer = Scorer(epochs, links, fanout, shown, puller)
+        self._scorer = Scorer(epochs, links, fanout, shown, puller, Debut(epochs, orders, giving))
         self._proposer = Proposer(epochs, links)
         self._links = links
         self._fanout = fanout
@@ -301,7 +302,7 @@ class Calibrator:
         request = plan.request
         has_new_cases = request.questions is not None or request.remove or request.new_guide
         if report.epoch is not None and has_new_cases:  # a trial's guide outlasts a nightly run
-            self._shown.hold(None)
+            self._shown.hold(plan.outline.service, None)
         _complete(report, plan, scope, draft.scores)
         report.notes += [_SHARE_IS_SPENT.format(", ".join(passed_over))] if passed_over else []
         return report

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from concordance.epoch.cohorts import whole_cases
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.calibration import rehearsal
+from concordance.hub.calibration.debut import Debut
 from concordance.hub.calibration.pace import usual_floor_per_s, usual_highest_per_s
 from concordance.hub.calibration.panel import (
     FITTING,
@@ -74,10 +75,11 @@ class Scorer:
         fanout: Fanout,
         shown: ShownCases,
         puller: Puller,
+        debut: Debut,
     ) -> None:
         self._epochs, self._tables = epochs, epochs.tables
         self._links, self._fanout, self._shown = links, fanout, shown
-        self._puller = puller
+        self._puller, self._debut = puller, debut
 
     @asynccontextmanager
     async def scored(
@@ -92,7 +94,8 @@ class Scorer:
         floor_per_s = usual_floor_per_s(progress.total)
         terms = panel, highest_per_s, progress, abandoned, floor_per_s
         scoring = Scoring(self._links, self._fanout, *terms)
-        teaching = Teaching(self._tables, self._shown, self._puller, plan._replace(outline=outline))
+        parts = self._tables, self._shown, self._puller, self._debut
+        teaching = Teaching(*parts, plan._replace(outline=outline))
         is_new = not plan.parent or plan.parent.calibration.catalogue != panel.catalogue
         given_up = given_up_on(previous) if is_new and not plan.is_restart else panel.names
         prepared = catalogue_prepared(self._links, panel, abandoned, given_up)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.guide import Guide
 from concordance.epoch.record import Calibration, ScoredQuestion
+from concordance.hub.calibration.debut import Debut
 from concordance.hub.calibration.planning import Plan
 from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases.identity import every_case, with_ids
@@ -39,7 +40,10 @@ _MAY_BE_KNOWN = (
 class Teaching:
     """For one calibration. If that asks for a new or first guide, it refuses to do without."""
 
-    def __init__(self, tables: Tables, shown: ShownCases, puller: Puller, plan: Plan) -> None:
+    def __init__(
+        self, tables: Tables, shown: ShownCases, puller: Puller, debut: Debut, plan: Plan
+    ) -> None:
+        self._debut = debut
         self._tables, self._shown, self._puller, self._plan = tables, shown, puller, plan
         self._stored = plan.parent.calibration if plan.parent else Calibration(())
         self._is_vouched_for = plan.request.new_guide and plan.request.force
@@ -47,30 +51,30 @@ class Teaching:
 
     async def frozen(self, abandoned: Callable[[], bool]) -> tuple[list[Guide], str]:
         """The guides, oldest first, or why there is none. After it, the cases may be sent."""
-        plan, shown, cases = self._plan, self._shown, await self._cases()
-        is_first = shown.first_ms is None
+        plan, shown = self._plan, self._shown
+        if shown.first_ms is None:
+            await shown.agree(_NOTHING_SHOWN)  # another hub may have shown some
+            shown.note_any_loss(were_any_shown=await self._debut.is_past())
+        cases, is_first = await self._cases(), shown.first_ms is None
         guides = await asyncio.to_thread(cases.kept_of, self._stored)
         step: Guide | Lesson | str = "a calibration that nobody watches teaches none"
         if plan.request.new_guide or not (guides or plan.is_unattended):
             step = await self._step(cases)
-        if isinstance(step, Lesson) and step.has_secrets and is_first:
-            await shown.agree(_NOTHING_SHOWN)  # another hub may have shown some
-            step = await self._step(cases := await self._cases())
-        is_at_stake = is_first and plan.request.trial
         if isinstance(step, Lesson):
-            is_at_stake |= (has_secrets := step.has_secrets)
+            has_secrets = step.has_secrets
             step = await self._taught(cases, step, partial(require_caller, abandoned))
             require_caller(abandoned)  # or it would spend the secrecy that their next try needs
             if isinstance(step, Guide) and has_secrets:
-                shown.hold(step)
+                shown.hold(plan.outline.service, step)
         if isinstance(step, str) and plan.request.new_guide:
             raise HubRefusal("invalid_request", f"no guide can be taught: {step}")
         if isinstance(step, str) and plan.request.guide and is_first:
             raise HubRefusal("invalid_request", f"no guide can be taught: {step}. {_UNSPENT}")
         time_ms = step.frozen_ms if is_first and isinstance(step, Guide) else self._frozen_ms
         await shown.note((each.question for each in plan.questions.everything), time_ms)
-        if is_at_stake:
+        if not cases.stored.issuperset(each.id for each in plan.questions.everything):
             await shown.agree(_NOTHING_SHOWN)
+            await self._debut.note()
         if isinstance(step, str):
             return guides, step
         serving = self._stored.guide and not self._is_vouched_for and self._stored.guide.frozen_ms
@@ -87,11 +91,11 @@ class Teaching:
     async def _step(self, cases: Cases) -> Guide | Lesson | str:
         request, shown = self._plan.request, self._shown
         is_wanted = self._plan.outline.guide != "off"
-        is_first = cases.first_ms is None and not shown.may_have_gaps
-        if not (is_wanted or is_first or shown.unsaved):
+        is_first, unsaved = cases.first_ms is None, shown.unsaved(self._plan.outline.service)
+        if not (is_wanted or is_first or unsaved):
             return "it is off"
         terms = Terms(is_wanted, is_first, self._is_vouched_for, shown.seed)
-        step = await self._tables.compute(planned, cases, shown.unsaved, terms)
+        step = await self._tables.compute(planned, cases, unsaved, terms)
         if not isinstance(step, Lesson):
             return step
         if step.has_secrets and not (is_first or self._is_vouched_for):

@@ -21,6 +21,7 @@ from concordance.epoch.cohorts import main_cases, within
 from concordance.epoch.guide import CERTAIN, Guide
 from concordance.epoch.guided_rule import GuidedRule, secret_among
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
+from concordance.hub.guide.lots import with_idle, with_lots, with_lots_found
 from concordance.reading.questions import packed, read_question
 from concordance.shared_model.building import Built, build
 
@@ -57,33 +58,47 @@ class Cases(NamedTuple):
         """The fingerprints of the members that are there."""
         return tuple(each.fingerprint for each in self.outline.members if each.fingerprint)
 
+    @property
+    def by_cohort(self) -> list[Calibration]:
+        """The cases of each cohort, and the main one's first."""
+        return [within(each, self.unscored) for each in self.outline.cohorts] or [self.unscored]
+
     def fitting(self, guide: Guide | None) -> Guide | None:
         """The guide with those of the cases that it may know. None if it can't serve here.
 
         Liars knew those that were shown before it. They may also have known the patient of any
-        later case from a file, unless it came before all else, and the nodes still have just the
-        notes that taught it.
+        later case from a file, unless it came before all else, and every node is there to show that
+        it still has just the notes that taught it.
         """
         if not (guide and guide.model and self.unscored.catalogue):
             return None
+        cohorts = [[each.asked for each in own.cutoff] for own in self.by_cohort]
+        if guide.passed is None:
+            guide = with_lots_found(guide, cohorts[0], self.shown_ms)
         ids, confirmed = self.ids, self.outline.confirmed.cases if self.outline.confirmed else 0
         if not ids.issuperset(guide.recalled):  # a removed case's words must go with it
             return None
         earlier = (id for id, time_ms in self.shown_ms.items() if time_ms < guide.frozen_ms)
-        known = ids.intersection([*guide.known, *earlier])
+        held = ids.union(
+            each.asked.id for each in self.unscored.history.unscored
+        )  # they may return
+        known = held.intersection([*guide.known, *earlier])
         is_first = self.first_ms in (None, guide.frozen_ms)
-        if not (is_first and set(self.scorers) <= set(guide.scorers or ())):
+        if not (is_first and sorted(self.scorers) == sorted(guide.scorers or ())):
             later = ids - self.stored if guide.frozen_ms in self.stored_ms else ids
             later = later - {each.id for each in self.cutoff[:confirmed]}  # which have their dates
             known.update(id for id in later if self.shown_ms.get(id) != guide.frozen_ms)
-        if guide.frozen_ms in self.stored_ms:  # one that has come back may have taught it
-            known.update(e for e in ids - self.stored if self.shown_ms.get(e) == guide.frozen_ms)
         teachers = tuple(id for id in guide.teachers if id in ids)
+        passed = tuple(id for id in guide.passed or () if id in held)
+        if guide.frozen_ms in self.stored_ms or teachers != guide.teachers:
+            # One that has come back, or that has another id now, may have taught it.
+            strangers = ids.difference(self.stored if guide.frozen_ms in self.stored_ms else passed)
+            known.update(id for id in strangers if self.shown_ms.get(id) == guide.frozen_ms)
         filed = {each.id for each in self.cutoff[confirmed:]}
-        guide = replace(guide, known=tuple(sorted(known.difference(teachers))))
         is_fair = teachers == guide.teachers or filed <= self.stored
-        guide = replace(guide, teachers=teachers)
-        return guide if is_fair else _without_teachers(guide)
+        known.difference_update(teachers)
+        guide = replace(guide, teachers=teachers, passed=passed, known=tuple(sorted(known)))
+        return with_idle(guide if is_fair else _without_teachers(guide), cohorts)
 
     def kept_of(self, stored: Calibration) -> list[Guide]:
         """Its guides that can serve here, oldest first."""
@@ -97,7 +112,7 @@ class Cases(NamedTuple):
 
     def secret_from(self, guide: Guide) -> int:
         """How many of them would count for that guide's rank."""
-        return secret_among(self.cutoff, {*guide.teachers, *guide.known}, self.outline)
+        return secret_among(self.cutoff, guide.set_aside.union(guide.known), self.outline)
 
 
 def _without_teachers(guide: Guide) -> Guide:
@@ -119,7 +134,7 @@ class Prospect(NamedTuple):
         """For a guide that can serve."""
         guide = replace(cases.fitting(guide) or guide, caution=CERTAIN)
         outline, teachers, cutoff = cases.outline, set(guide.teachers), cases.cutoff
-        parts = [within(each, cases.unscored) for each in outline.cohorts] or [cases.unscored]
+        parts = cases.by_cohort
         rule = GuidedRule(outline, parts[0], guide)
         intakes = {each.intake for each in cutoff if each.id not in teachers}
         if rule.rank and intakes != {each.intake for each in cutoff}:
@@ -211,15 +226,21 @@ def teachers_among(
     No single case teaches for having been shown: short, hard questions recur, and would be lost.
     Lots are only for those of the `main` cohort, since the others have no cases to spare.
     """
-    balance = Counter[str]()
-    for each in cases:
-        balance[each.intake] += 1 if each.id in shown else -1
-    spent = [each for each in cases if balance[each.intake] > 0]
-    others = [each for each in cases if balance[each.intake] <= 0 and each.id in main]
+    whole = _mostly_shown(cases, shown)
+    spent = [each for each in cases if each.intake in whole]
+    others = [each for each in cases if each.intake not in whole and each.id in main]
     wanted = min(int(_TEACHING_SHARE * (len(spent) + len(others))), _ENOUGH_TO_TEACH)
     teachers = spent + dice.sample(others, max(wanted - len(spent), 0))
     dice.shuffle(teachers)
     return teachers
+
+
+def _mostly_shown(cases: Sequence[CalibrationQuestion], shown: Collection[str]) -> set[str]:
+    """Those of their intakes that are."""
+    balance = Counter[str]()
+    for each in cases:
+        balance[each.intake] += 1 if each.id in shown else -1
+    return {intake for intake, lead in balance.items() if lead > 0}
 
 
 def _spare(
@@ -236,13 +257,16 @@ def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guid
     """The guide from the members' tables, if they hold anything. It has yet to be given a time."""
     outline, catalogue = cases.outline, cases.unscored.catalogue
     assert catalogue is not None
+    whole = _mostly_shown(cases.cutoff, cases.shown_ms)
+    # Confirmed cases will replace the teachers of one that waits, so it must hold none of them. Nor
+    # may it hold a file that teaches whole, or none of that could show how hard its patients are.
+    may_recall = lesson.has_secrets and not whole
 
     def built_from(some: list[CalibrationQuestion]) -> Built | None:
         teaching = [
             (packed(read_question(e.as_read).findings), e.answer) for e in some[:_MOST_LEARNT_FROM]
         ]
-        # Confirmed cases will replace the teachers of one that waits, so it must hold none of them.
-        return build(tables, catalogue, teaching, outline.budget, may_recall=lesson.has_secrets)
+        return build(tables, catalogue, teaching, outline.budget, may_recall=may_recall)
 
     teachers = lesson.teachers
     if (built := built_from(teachers)) and built.recalls and lesson.spare:
@@ -251,7 +275,7 @@ def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guid
         return None
     dropped = {*built.dropped, *built.malformed}
     given = {seat: outline.members[seat].name for seat, table in enumerate(tables) if table}
-    return Guide(
+    guide = Guide(
         0,
         teachers=tuple(each.id for each in teachers),
         known=tuple(sorted(cases.shown_ms if lesson.has_secrets else cases.ids)),
@@ -264,4 +288,8 @@ def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guid
         margin=built.margin,
         ceilings=tuple(built.ceilings.tolist()),
         recalled=tuple(e.id for e in teachers[:_MOST_LEARNT_FROM]) if built.recalls else (),
+        service=outline.service,
     )
+    main = {e.asked.id for e in cases.by_cohort[0].cutoff if e.asked.intake not in whole}
+    passed = main.difference(guide.teachers)
+    return with_lots(guide, len(main - passed) if passed else 0, [*passed])

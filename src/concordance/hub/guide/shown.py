@@ -6,8 +6,8 @@ So only a guide that came before all else has secret cases from files, but on th
 
 The record only grows, and times only fall, so hubs agree in whatever order they hear. Each passes
 on what is new to it, and two that link compare checksums. A trial or a failed calibration shows its
-cases too, so the record also carries the guide that was frozen before those. Only where a guide's
-secrecy is at stake does a hub wait to `agree` with a majority.
+cases too, so the record also carries the guide that was frozen before those. A hub waits to `agree`
+with a majority before it shows any new case.
 """
 
 import asyncio
@@ -29,7 +29,7 @@ from concordance.epoch.word_guide import term_of
 from concordance.hub import disk
 from concordance.hub.consensus.peers import MAJORITY_S, NoMajority, Peers
 from concordance.hub.guide import shown_file
-from concordance.hub.guide.shown_file import RESTORED, SHOWING, Showings, Unsaved
+from concordance.hub.guide.shown_file import RESTORED, SHOWING, UNKNOWN, Showings, Unsaved
 from concordance.hub.waiting import Changes, in_turns
 from concordance.wire.catalogue import fold
 from concordance.wire.messages import Shown
@@ -65,15 +65,14 @@ class ShownCases:
         self._outboxes: dict[str, asyncio.Queue[Shown]] = {}
         self._senders: dict[str, asyncio.Task[None]] = {}
 
-    @property
-    def unsaved(self) -> Guide | None:
-        """The guide of a trial, or of a calibration that failed or is still running."""
-        return self._unsaved.guide
+    def unsaved(self, service: str) -> Guide | None:
+        """The guide of its trial, or of its calibration that failed or is still running."""
+        return self._unsaved.by_service.get(service)
 
-    @property
-    def may_have_gaps(self) -> bool:
-        """Whether any hub was ever restored. Nothing says which cases its backup had missed."""
-        return RESTORED in self._showings["hash"][:1]
+    def note_any_loss(self, *, were_any_shown: bool) -> None:
+        """An empty record proves nothing after a restore, or if there are other signs of cases."""
+        if self.first_ms is None and (were_any_shown or RESTORED in self._showings["hash"][:1]):
+            self._take(np.array([(UNKNOWN, UNKNOWN)], SHOWING), self._unsaved)
 
     @property
     def first_ms(self) -> int | None:
@@ -87,10 +86,11 @@ class ShownCases:
         self._last_ms = max(time.time_ns() // 1_000_000, latest_ms + 1, self._last_ms)
         return self._last_ms
 
-    def hold(self, guide: Guide | None) -> None:
-        """Keeps this as `unsaved`, at every hub."""
-        if guide is not self.unsaved:
-            self._take(self._showings[:0], Unsaved(self.next_ms(), guide))
+    def hold(self, service: str, guide: Guide | None) -> None:
+        """Keeps this as that service's `unsaved`, at every hub."""
+        if guide is not self.unsaved(service):
+            others = (each for name, each in self._unsaved.by_service.items() if name != service)
+            self._take(self._showings[:0], Unsaved(self.next_ms(), guide, tuple(others)))
 
     async def first_shown_ms(self, texts: Iterable[str]) -> list[int]:
         """For each text, or `NEVER`."""
@@ -126,7 +126,7 @@ class ShownCases:
             raise NoMajority(peers, outcome)
 
     def _sending_s(self) -> float:
-        return len(self.unsaved.model) / _SLOWEST_BYTES_PER_S if self.unsaved else 0
+        return sum(len(e.model) for e in self._unsaved.by_service.values()) / _SLOWEST_BYTES_PER_S
 
     async def run(self) -> None:
         """Keeps the disk and the other hubs in step, until cancelled."""

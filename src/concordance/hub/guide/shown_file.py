@@ -15,16 +15,23 @@ log = logging.getLogger(__name__)
 
 FILE = "shown-cases"
 SHOWING = np.dtype([("hash", "<u8"), ("time_ms", "<i8")])
+UNKNOWN = 1  # the hash that stands for cases whose record is lost, and their time
 RESTORED = 0  # the hash that stands for whatever was shown between a backup and its restore
 
 Showings = NDArray[np.void]  # in order of hash, with each hash once
 
 
 class Unsaved(msgspec.Struct, frozen=True):
-    """The last guide that was taught, until a calibration is saved. The later of two wins."""
+    """Each service's last guide, until a calibration is saved. The later of two wins."""
 
     time_ms: int = 0
     guide: Guide | None = None
+    others: tuple[Guide, ...] = ()
+
+    @property
+    def by_service(self) -> dict[str, Guide]:
+        """All its guides."""
+        return {each.service: each for each in (self.guide, *self.others) if each}
 
 
 class _Stored(msgspec.Struct):
