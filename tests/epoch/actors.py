@@ -17,7 +17,7 @@ from concordance.hub.consensus.backup import back_up, restore
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.consensus.viewing import Viewing, witnesses_for
-from concordance.hub.epochs.lifecycle import Epochs, successor_of
+from concordance.hub.epochs.lifecycle import Epochs, of_services, successor_of
 from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens, hash_token
 from concordance.hub.ledger.chain import receipt_of
@@ -322,15 +322,16 @@ class Hub:
         async def change(newest):
             return Epoch(draft, calibration)
 
-        return await self.propose(change)
+        return await self.propose(change, is_calibration=True)
 
     async def derive(self, parent, **settings):
         """Propose a successor to one epoch, as the muting policy does."""
         draft = Epoch(replace(parent.record, **settings), parent.calibration)
         return await self.propose(successor_of(parent.record.number, draft))
 
-    async def propose(self, change):
-        saved = await self.epochs.propose(change)
+    async def propose(self, change, is_calibration=False):
+        whole, afresh = of_services({"default": change}), ["default"] * is_calibration
+        saved = (await self.epochs.propose_all(whole, afresh=afresh))["default"]
         self.world.check_one_digest(Entry(saved.record.number, digest(saved.record)))
         if saved.acknowledged:
             self.world.check_durable(saved.record)

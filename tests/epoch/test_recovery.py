@@ -368,7 +368,7 @@ async def test_a_change_is_not_made_from_an_older_epoch_while_the_newest_is_out_
         digest = calibration_digest(calibration)
         return Epoch(replace(newest.record, calibration_digest=digest), calibration)
 
-    calibrating = c.spawn(c.propose(recalibrate))
+    calibrating = c.spawn(c.propose(recalibrate, is_calibration=True))
     await asyncio.sleep(1)
     world.heal()
     assert (await calibrating).record.usual_size == 2

@@ -1,7 +1,5 @@
 """A later command can't turn the stored cases into something that they were not drawn as."""
 
-from unittest.mock import Mock
-
 import pytest
 from msgspec.structs import replace
 
@@ -125,10 +123,10 @@ def test_a_case_is_not_removed_while_its_confirmed_copy_would_stay():
 def test_p1_no_revert_forgets_that_an_edition_split_a_condition_meanwhile():
     stored = after(None, questions=FILE, catalogue=OLD)
     later = replace(stored, history=replace(stored.history, split_ms=(("gout", 5),)))
-    old, links = Epoch(record_for(stored), stored), Mock(absence=lambda *_: None)
+    old = Epoch(record_for(stored), stored)
     roster = [each.name for each in old.record.members]
-    assert not _objection(old, old, links, roster)
-    assert "catalogue has changed" in str(_objection(old, Epoch(old.record, later), links, roster))
+    assert not _objection(old, old, roster)
+    assert "catalogue has changed" in str(_objection(old, Epoch(old.record, later), roster))
 
 
 def test_only_an_edition_with_another_condition_starts_the_live_watch_afresh():

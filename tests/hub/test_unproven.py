@@ -60,7 +60,7 @@ def test_p1_what_the_old_release_stored_claims_nothing_until_a_file_replaces_it(
     clinic.words = clinic.words or 8
     a_file(clinic, extra_questions=[])
     assert not (why_unproven(*clinic.epochs[-1]) or clinic.shortfalls())
-    assert "prove no coverage" in _objection(old, clinic.epochs[-1], None, [])
+    assert "prove no coverage" in _objection(old, clinic.epochs[-1], [])
 
 
 class WithForms(Clinic):

@@ -21,11 +21,11 @@ Nothing here knows sockets or clocks.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import FORMAT_VERSION, Bridged, EpochRecord, Mute
+from concordance.epoch.record import FORMAT_VERSION, Bridged, EpochRecord, Mute, digest
 
 MOST_BRIDGED = 4  # each has a table, of 220 MB at 40 nodes
 
@@ -38,15 +38,39 @@ def own_rule(record: EpochRecord) -> EpochRecord:
     return replace(record, format_version=FORMAT_VERSION, muted=tuple(muted), **history, **notes)
 
 
-def within_limit(record: EpochRecord, parent: EpochRecord) -> EpochRecord:
-    """With one rule too many, the parent's counts no member, and so keeps every candidate.
+def standing_in(parent: EpochRecord) -> Bridged:
+    """The parent's rule with no member counted, which keeps every candidate.
 
-    Its hold ends last, so that stands in for the rule that is left out.
+    Its hold ends last, so it stands in for any rule that a bridge must leave out.
     """
+    return Bridged(parent.number, digest(parent), tuple(sorted(e.name for e in parent.members)))
+
+
+def within_limit(record: EpochRecord, parent: EpochRecord) -> EpochRecord:
+    """With no rule too many."""
     if len(record.bridged) <= MOST_BRIDGED:
         return record
-    last = replace(record.bridged[-1], changed=tuple(sorted(e.name for e in parent.members)))
-    return replace(record, bridged=(*record.bridged[: MOST_BRIDGED - 1], last))
+    return replace(record, bridged=(*record.bridged[: MOST_BRIDGED - 1], standing_in(parent)))
+
+
+class Removals:
+    """When one replica may let a removed service's last rules go."""
+
+    def __init__(self, hold_s: float) -> None:
+        self._hold_s = hold_s
+        self._first_end_s = math.inf  # for any that was gone when the replica started
+        self._ends_s: dict[str, float] = {}
+
+    def note_acknowledged(self, services: Collection[str], now_s: float) -> None:
+        """From now on, no question that is asked can be answered in any other service."""
+        end_s = now_s + self._hold_s
+        self._first_end_s = min(self._first_end_s, end_s)
+        ends_s = {name: min(each, end_s) for name, each in self._ends_s.items()}
+        self._ends_s = ends_s | dict.fromkeys(services, math.inf)
+
+    def is_over(self, service: str, now_s: float) -> bool:
+        """Whether it can be made again with no bridge."""
+        return not self._hold_s or now_s >= self._ends_s.get(service, self._first_end_s)
 
 
 class Holds:

@@ -4,6 +4,7 @@ The rank pays for every choice that is made here, so liars may steer them at no 
 """
 
 import time
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from concordance.hub.calibration.guiding import (
     sizes_of,
     weigh,
 )
-from concordance.hub.calibration.panel import only_mends
+from concordance.hub.calibration.panel import is_barred, only_mends
 from concordance.hub.calibration.planning import Plan
 from concordance.hub.calibration.report import (
     estimated_size,
@@ -81,7 +82,7 @@ class Fitting:
         draft, notes = await self._tuned(0, previous)
         nodes = await self._tables.study(nodes_of, draft, calibration)
         draft = await past.steadied(self._epochs, Epoch(past.noted_in(draft, nodes), calibration))
-        notes += past.notes(draft)
+        notes += past.notes(draft, partial(is_barred, self._links))
         weighed = None
         if draft.guide != "off" and scores.guides.proven:
             draft, weighed = await self._with_guide(draft, scores.guides.proven, previous)

@@ -12,7 +12,7 @@ from concordance.epoch.record import WHOLE_VOTES, CalibrationQuestion, EpochReco
 from concordance.epoch.rule import questions_for_table
 from concordance.epoch.services import fits_beside
 from concordance.epoch.suspension import carried
-from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses
+from concordance.hub.calibration.panel import catalogue_prepared, hear_witnesses, is_barred
 from concordance.hub.calibration.report import mean_size, report_on
 from concordance.hub.calibration.scoring import require_caller
 from concordance.hub.cases import removals
@@ -109,8 +109,27 @@ class _Undoing:
         made_in = await self._epochs.first_to_use(record)
         if removals.brought_back(calibration, made_in, links.pins.removed_cases):
             raise _refusal(record, "it has cases that were removed since")
-        if objection := _objection(self.old, self._first, links, roster):
+        if objection := _objection(self.old, self._first, roster):
             raise _refusal(record, objection)
+        await self._require_scorers(self._first.record)
+
+    async def _require_scorers(self, newest: EpochRecord) -> None:
+        """One that holds excluded patients is as good as gone, once no rule of `newest` uses it."""
+        record, links, used = self.old.record, self._links, set(newest.members)
+        if any(is_barred(links, each) and each not in used for each in record.members):
+            for each in newest.bridged:
+                used.update((await self._epochs.load(each.number)).record.members)
+        lacking = [
+            each.name
+            for each in record.members
+            if each.name not in newest.suspended
+            if links.absence(each.name, each.fingerprint, None)
+            or (is_barred(links, each) and each not in used)
+        ]
+        if len(lacking) > record.budget:
+            raise _refusal(
+                record, f"{', '.join(lacking)} are away, or no longer have its snapshots"
+            )
 
     async def change(
         self, is_written: asyncio.Event, abandoned: Callable[[], bool], newest: Epoch | None
@@ -126,6 +145,8 @@ class _Undoing:
             await epoch_seen(self._epochs, self._seen, newest)  # which refuses an operator's
         else:
             await refuse_if_calibrated_since(self._epochs, self._seen, newest.record)
+        if not is_written.is_set():
+            await self._require_scorers(newest.record)
         mutes = Mutes.of(newest.record).among(self.panel.names)
         mutes = mutes.releasing([each.name for each in mutes.muted if each.cause == "down"])
         down = {each.name for each in record.muted if each.cause == "down"}
@@ -163,7 +184,7 @@ async def _before_the_last_change(epochs: ServiceEpochs, newest: EpochRecord) ->
     return 0 if await epochs.whole.lacks(wanted, newest.service) else wanted
 
 
-def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -> str | None:
+def _objection(old: Epoch, newest: Epoch, roster: list[str]) -> str | None:
     record = old.record
     if record.rule != WHOLE_VOTES:
         return "it has the rule of an earlier release"
@@ -175,10 +196,6 @@ def _objection(old: Epoch, newest: Epoch, links: NodeLinks, roster: list[str]) -
         return "the catalogue has changed since, and confirmed diagnoses follow the new one"
     if not _confirmed(old) <= _confirmed(newest):
         return "it has confirmed cases that were left out since, and may have been erased"
-    lacking = [e.name for e in record.members if links.absence(e.name, e.fingerprint, None)]
-    lacking = [name for name in lacking if name not in newest.record.suspended]
-    if len(lacking) > record.budget:
-        return f"{', '.join(lacking)} are away, or no longer have its snapshots"
     return None
 
 

@@ -71,20 +71,21 @@ def panel_of(
     return panel
 
 
+def is_barred(links: NodeLinks, member: Member) -> bool:
+    """Whether that scorer holds excluded patients. Its node keeps it only while it serves."""
+    snapshots = links.by_name[member.name].snapshots if member.name in links.by_name else ()
+    return any(e.is_barred for e in snapshots if e.fingerprint == member.fingerprint)
+
+
 def scorers_in_use(
     links: NodeLinks, records: Iterable[EpochRecord], names: Collection[str]
 ) -> list[Member]:
     """Those of these members' that the services use, and that may still score new cases."""
-
-    def is_barred(member: Member) -> bool:
-        snapshots = links.by_name[member.name].snapshots if member.name in links.by_name else ()
-        return any(e.is_barred for e in snapshots if e.fingerprint == member.fingerprint)
-
     used = {e.name: e for each in records for e in each.members if e.fingerprint}
     return [
         replace_fields(e, reader=READER)
         for e in used.values()
-        if e.name in names and not is_barred(e)
+        if e.name in names and not is_barred(links, e)
     ]
 
 

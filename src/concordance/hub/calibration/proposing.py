@@ -72,8 +72,11 @@ class Proposer:
             await draft.change(await self._epochs.newest())
             return await draft.report()
         change = of_services({each.service: each.change for each in (draft, *followers)})
+        is_by_hubs = draft.plan.returning or draft.plan.promotes  # which keep the earlier members
+        afresh = [] if is_by_hubs else [each.service for each in (draft, *followers)]
         async with self._noting_removals(draft.plan) as on_written:
-            outcome = (await self._epochs.whole.propose_all(change, on_written))[draft.service]
+            outcomes = await self._epochs.whole.propose_all(change, on_written, afresh)
+        outcome = outcomes[draft.service]
         report = await draft.report()
         for each in followers:
             size = (await each.report()).expected_set_size or 0

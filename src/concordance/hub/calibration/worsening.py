@@ -5,13 +5,13 @@ operator's own may be worse, and then the nodes that fell keep the scorers that 
 """
 
 import logging
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from math import prod
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from concordance.epoch.record import EpochRecord
+from concordance.epoch.record import EpochRecord, Member
 from concordance.epoch.rule import questions_for_table, rank_in
 from concordance.hub.calibration.report import mean_size, nodes_of
 from concordance.hub.consensus.archive import Epoch
@@ -87,11 +87,16 @@ class Past(NamedTuple):
         accepted = self.accepted and (self.accepted.usual, self.accepted.bound)
         return replace(draft, accepted=accepted, kept=tuple(e for e in kept if e.name in scored))
 
-    def notes(self, draft: EpochRecord) -> list[str]:
+    def notes(self, draft: EpochRecord, is_barred: Callable[[Member], bool]) -> list[str]:
         """For the report."""
-        names = [each.name for each in draft.kept if self.record and each not in self.record.kept]
+        fallen = [each for each in draft.kept if self.record and each not in self.record.kept]
         advice = "They keep their last snapshots, so `concordance revert` can go back"
-        return [f"{', '.join(names)} {_FELL}. {advice}"] if names else []
+        if any(map(is_barred, fallen)):
+            advice = (
+                "Their last snapshots hold patients who are excluded now, and go when this epoch's "
+                "bridge ends. `concordance revert` can go back only until then"
+            )
+        return [f"{', '.join(each.name for each in fallen)} {_FELL}. {advice}"] if fallen else []
 
     async def steadied(self, epochs: ServiceEpochs, draft: Epoch) -> EpochRecord:
         """An unattended draft keeps the parent's ramp and discount if its own do worse.

@@ -205,6 +205,12 @@ class Archive:
             first = entry.number
         return first
 
+    async def first_ever_to_use(self, record: EpochRecord) -> int:
+        """As `first_to_use`, but it looks past any other calibration, as a `revert` does."""
+        name, line = calibration_name(record.calibration_digest), await self._line_of(record)
+        same = (each.number for each in line if self._calibrations[each][record.service] == name)
+        return min(same, default=record.number)
+
     async def _line_of(self, record: EpochRecord) -> list[Entry]:
         """It ends with the epoch that added the record's service."""
         await self._read_every_record()

@@ -36,7 +36,7 @@ A stored epoch of an older rule goes through every stage too, but no hub answers
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
 from itertools import combinations
@@ -182,8 +182,11 @@ class Epochs:
         self._is_proven = False  # no roll call can have ended the active epoch without this hub
         self._loaded: dict[Entry, WholeEpoch] = {}  # only those that may yet become active
         self._prepared: dict[Entry, dict[str, PreparedEpoch]] = {}  # those that have their tables
-        self._bridges = Bridges(bridge_s, links, self._read_service, tables.caught_in)
+        self._bridges = Bridges(
+            bridge_s, links, self._read_service, tables.caught_in, self._archive.first_ever_to_use
+        )
         self._announced: object = None
+        self._timed: EpochRecord | None = None  # the last whose holds have begun
         self._answerable: dict[str, EpochRecord] = {}  # by service, the last that was found so
         self._saving = asyncio.Lock()
 
@@ -422,22 +425,31 @@ class Epochs:
         return (await self.propose_all(of_services({service: change}), on_written))[service]
 
     async def propose_all(
-        self, change: WholeChange, on_written: Callable[[], None] = lambda: None
+        self,
+        change: WholeChange,
+        on_written: Callable[[], None] = lambda: None,
+        afresh: Collection[str] = (),
     ) -> dict[str, ProposalOutcome]:
         """Save `change` of the newest epoch, and wait for it to be acknowledged.
 
         From `on_written` on, it may take effect even if this fails. Orders that it makes reach the
         nodes before the record is offered, so that no crash leaves the epoch without them.
+
+        `afresh` has the services that an operator has just calibrated, on today's members and
+        cases. If a later epoch was lost, only a draft that has no others may follow.
         """
         try:
-            epoch, is_new = await self._save(change, on_written)
+            epoch, is_new = await self._save(change, on_written, afresh)
         except DiskError as error:
             raise HubRefusal("not_saved", str(error)) from error
         acknowledged = await self._acknowledgement(epoch.record)
         return {e.service: ProposalOutcome(e, acknowledged, is_new) for e in epoch.records}
 
     async def _save(
-        self, change: WholeChange, on_written: Callable[[], None] = lambda: None
+        self,
+        change: WholeChange,
+        on_written: Callable[[], None] = lambda: None,
+        afresh: Collection[str] = (),
     ) -> tuple[WholeEpoch, bool]:
         own: WholeEpoch | None = None  # the last attempt, if it was written and then outbid
         numbers: list[int] = []  # of all such attempts
@@ -452,21 +464,20 @@ class Epochs:
                 draft = newest  # another hub has built on an attempt
             else:
                 draft = await change(newest)
-            if newest and _carries_over(newest, draft):
+            if newest and draft.keys() - afresh:
                 await self._refuse_to_revive(newest.record, known)
             if draft is newest:
                 if await self._replication.wait_until_saved(written):
                     return draft, False
             else:
-                records = await self._with_bridges(newest, _checked(draft))
+                parents = {name: await self._last_of(name, newest) for name in draft}
+                records = await self._with_bridges(parents, _checked(draft))
                 if any(len(each.bridged) > MOST_BRIDGED for each in records) and has_room:
                     has_room = await self._bridge_ends_after(written)
                     continue
                 # With no room even then, none of the later ones has been acknowledged.
                 draft = draft.with_records(
-                    within_limit(each, newest[each.service].record)
-                    if newest and each.bridged
-                    else each
+                    within_limit(each, last.record) if (last := parents[each.service]) else each
                     for each in records
                 )
                 async with self._saving:
@@ -485,13 +496,28 @@ class Epochs:
     async def _has_calibration_from(self, numbers: list[int], epoch: WholeEpoch) -> bool:
         return any([await self.first_to_use(each) in numbers for each in epoch.records])
 
+    async def _last_of(self, service: str, newest: WholeEpoch | None) -> Epoch | None:
+        """The service in the newest epoch. If it has only just been removed, its last one."""
+        if not newest or service in newest:
+            return newest.get(service) if newest else None
+        now_s, replication = asyncio.get_running_loop().time(), self._replication
+        if self._bridges.removals.is_over(service, now_s) or replication.settled_is_lost:
+            return None
+        for entry in self._archive.back_from(replication.state.written):
+            if service in await self._archive.records(entry):
+                if last := await self._read_service(entry, service):
+                    return last
+                detail = f"the service {service} may have been removed only just now, and its last"
+                raise HubRefusal("not_saved", f"{detail} cases are gone; try again in a minute")
+        return None
+
     async def _with_bridges(
-        self, newest: WholeEpoch | None, draft: WholeEpoch
+        self, parents: Mapping[str, Epoch | None], draft: WholeEpoch
     ) -> list[EpochRecord]:
         """The draft's records, each with what it must bridge, and when it last changed."""
         records = []
         for name, each in draft.items():
-            parent = newest.get(name) if newest else None
+            parent = parents[name]
             bridged = None if self.older_hubs(OF_0_7_0) else parent
             record = await self._bridges.from_parent(bridged, each)
             changed_in = each.record.last_change if each is parent else 0
@@ -725,8 +751,7 @@ class Epochs:
             muted = {mute.name: None for each in ready.values() for mute in each.record.muted}
             log.info("serving epoch %d; muted: %s", settled.number, ", ".join(muted) or "none")
         if not earlier and (epoch := self._loaded.get(settled)):
-            for record in epoch.records:
-                self._time_holds(record)
+            self._time_holds(epoch)
         self._is_proven = ready is not None and self._may_serve(self._loaded[settled].record)
         for entry in self._loaded.keys() - {replication.saved, *named_in(replication.state)}:
             del self._loaded[entry]
@@ -734,12 +759,18 @@ class Epochs:
         self._announce(*replication.announcement, is_active=ready is self.served)
         self.changes.notify()
 
-    def _time_holds(self, record: EpochRecord) -> None:
-        now_s = asyncio.get_running_loop().time()
-        if record.bridged and fence.closed(
+    def _time_holds(self, epoch: WholeEpoch) -> None:
+        """Once the epoch is acknowledged, which needs noting only once."""
+        record = epoch.record
+        if self._timed is record or not fence.closed(
             fence.membership(record), self._links.pinned(record.number)
         ):
-            self._bridges.holds[record.service].note_acknowledged(record, now_s)
+            return
+        self._timed, now_s = record, asyncio.get_running_loop().time()
+        self._bridges.removals.note_acknowledged(epoch.keys(), now_s)
+        for each in epoch.records:
+            if each.bridged:
+                self._bridges.holds[each.service].note_acknowledged(each, now_s)
 
     def _announce(self, activation: Activation | None, vouches: bool, *, is_active: bool) -> None:
         if self._announced != (activation, vouches, is_active):
@@ -827,12 +858,6 @@ class Epochs:
             except DiskError as error:
                 log.error("cannot repair this replica's epochs: %s", error)
                 await asyncio.sleep(RETRY_S)
-
-
-def _carries_over(newest: WholeEpoch, draft: WholeEpoch) -> bool:
-    """Whether any service keeps its calibration."""
-    shared = newest.keys() & draft.keys()
-    return any(draft[name].calibration is newest[name].calibration for name in shared)
 
 
 def _checked(draft: WholeEpoch) -> WholeEpoch:
