@@ -67,8 +67,8 @@ def test_only_rounded_scores_a_fingerprint_and_its_date_leave_a_node(tmp_path, m
     assert hello == {"protocol": PROTOCOL, "version": __version__}
     fingerprint = standing[3][0]
     [manifest] = cluster.config(NODE).data_dir.glob("snapshots/*/snapshot.json")
-    # Its notes don't lag, and it has excluded nobody.
-    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0, 0]
+    # Its notes do not lag, it has excluded nobody, and its scorer has no other records.
+    snapshot = [fingerprint, manifest.stat().st_mtime_ns // 10**9, False, False, 0, 0, True]
     *stated, process, is_preparing, paired_hubs, keeps_record, withdrawn, clock_s = standing[:-1]
     assert stated == [STANDING, None, False, [fingerprint], [], True, [snapshot], True, False]
     assert (len(process), is_preparing, paired_hubs) == (16, False, [])

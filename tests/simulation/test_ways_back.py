@@ -2,6 +2,8 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 
@@ -12,7 +14,7 @@ from tests.clusters import eventually
 from tests.simulation import test_suspension
 from tests.simulation.test_restore_meetings import back_up
 from tests.simulation.test_resuming import restore_every_hub
-from tests.simulation.test_services import add_lists, calibrate, sets, summaries
+from tests.simulation.test_services import add_lists, calibrate, sets, summaries, with_lists
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
 
@@ -111,3 +113,20 @@ def test_a_revert_to_snapshots_with_excluded_patients_works_or_is_refused(bridgi
         time.sleep(2 * BRIDGE_S)
         with pytest.raises(Conflict, match="no longer have its snapshots"):
             calibrate(bridging, "default", back_to=1)
+
+
+@pytest.mark.parametrize("is_running", [True, False], ids=["running", "held up"])
+def test_no_earlier_calibration_undoes_the_removal_of_its_service(consortium, is_running):
+    add_lists(consortium)
+    cases = with_lists(consortium, "calibration")[600:900]
+    with ThreadPoolExecutor(1) as pool, consortium.client("hub-1") as client:
+        with (
+            nullcontext() if is_running else consortium.holding_back(b"POST /v1/services/lists/cal")
+        ):
+            request = CalibrationRequest(cases, rate_per_s=20)
+            late = pool.submit(client.calibrate, request, service="lists")
+            time.sleep(3)
+            with consortium.client("hub-0") as other:
+                other.remove_service("lists")
+        assert isinstance(late.exception(), Conflict)
+    assert [*summaries(consortium)] == ["default"]

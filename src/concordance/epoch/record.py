@@ -149,7 +149,7 @@ class History(msgspec.Struct, frozen=True, omit_defaults=True):
     split_ms: tuple[tuple[str, int], ...] = ()  # by its text, when a condition was last split
     # The members.
     marks: tuple[tuple[str, int], ...] = ()  # see hub/nodes/exclusion_marks.py
-    # By member with no snapshot: when its scorer, which may hold any earlier patient, was new.
+    # By member: when a scorer that may hold any earlier patient was new, or the service made again.
     changed_ms: tuple[tuple[str, int], ...] = ()
 
     def lacking(self, *pools: Pool) -> list[CalibrationQuestion]:

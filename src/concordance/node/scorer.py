@@ -38,7 +38,8 @@ class Scorer(Protocol):
 
     - `score_batch(requests)`, which takes (question, candidates) pairs;
     - `for_catalogue(conditions)`, which may take seconds and returns a `Ranker`;
-    - `inline = True`, if it never waits and takes about a millisecond at most.
+    - `inline = True`, if it never waits and takes about a millisecond at most;
+    - `only_snapshot = True`, if it knows of no patient but those in the snapshot.
     """
 
     fingerprint: str
@@ -101,6 +102,12 @@ class OpenScorer:
         # that waits stops the node's event loop. Set it on a scorer that never waits and takes
         # about a millisecond at most. See journal/hub-speed.md.
         return is_short and getattr(self.scorer, "inline", False)
+
+    @property
+    def has_only_snapshot(self) -> bool:
+        """Whether the snapshot's date says which patients it may know."""
+        is_own = _speaks_for(self.scorer, "only_snapshot", ("score", "score_batch"))
+        return is_own and getattr(self.scorer, "only_snapshot", False) is True
 
     @cached_property
     def takes_batches(self) -> bool:

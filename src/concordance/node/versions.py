@@ -120,6 +120,7 @@ class ScorerVersions:
                 self._bars.is_barred(version.snapshot),
                 version.notes_until_s,
                 self.exclusions_mark,
+                version.scorer.has_only_snapshot,
             )
             for fingerprint in self.fingerprints
             if (version := self._find(fingerprint)) and version.snapshot

@@ -237,6 +237,7 @@ class SnapshotFacts(Struct, frozen=True, array_like=True):
     is_barred: bool = False  # from calibrations, since it may hold excluded notes
     notes_until_s: Annotated[int, Meta(ge=0, le=1 << 35)] = 0  # no note is newer. 0: `made_s`.
     exclusions_mark: Annotated[int, Meta(ge=0, le=1 << 62)] = 0  # see node/exclusions_file.py
+    is_all: bool = True  # that the scorer knows of patients. A plug-in may have other records.
 
 
 # Why a hospital has its node take no questions: it is paused, or its record must be kept and can't.

@@ -45,7 +45,7 @@ from concordance.hub.calibration.worsening import HeldBack, Past
 from concordance.hub.cases import removals
 from concordance.hub.config import HubConfig
 from concordance.hub.consensus.archive import Epoch
-from concordance.hub.epochs.late_requests import epoch_seen
+from concordance.hub.epochs.late_requests import epoch_seen, refuse_if_removed_since
 from concordance.hub.epochs.lifecycle import Misfit
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.epochs.unproven import why_unproven
@@ -137,6 +137,7 @@ class Calibrator:
                 parts = self._epochs, self._links, self._planner.roster
                 return await go_back(*parts, request, abandoned, seen)
             first = newest = await self._epochs.newest()
+            await refuse_if_removed_since(self._epochs, seen, first)
             known = await epoch_seen(self._epochs, seen, first)
             if not request.trial:
                 self._epochs.require_majority()
@@ -148,6 +149,9 @@ class Calibrator:
                 except Outdated:
                     log.info("the cases or settings have changed meanwhile; starting again")
                     newest = await self._epochs.newest()
+                    await refuse_if_removed_since(
+                        self._epochs, first and first.record.number, newest
+                    )
             raise HubRefusal("not_saved", "other calibrations kept coming first; try again")
         except RuleError as error:
             raise HubRefusal("calibration_failed", str(error)) from error

@@ -172,23 +172,33 @@ def only_mends(links: NodeLinks, previous: EpochRecord, draft: EpochRecord) -> b
 
 
 def changed_unsaid(links: NodeLinks, panel: Panel, previous: EpochRecord) -> list[Member]:
-    """The members with a new scorer that has no snapshot, and so doesn't say what notes it has."""
+    """The members with a new scorer, of which no snapshot says what notes it has."""
     before = {(each.name, each.fingerprint) for each in previous.members}
     return [
         each
         for each in members_of(panel)
         if each.fingerprint and (each.name, each.fingerprint) not in before
-        if all(e.fingerprint != each.fingerprint for e in links.by_name[each.name].snapshots)
+        if (each.fingerprint, True) not in _snapshots_of(links, each.name)
     ]
 
 
+def beside_a_snapshot(links: NodeLinks, panel: Panel) -> list[Member]:
+    """The members whose scorers have a snapshot, and may have other records too."""
+    return [e for e in members_of(panel) if (e.fingerprint, False) in _snapshots_of(links, e.name)]
+
+
+def _snapshots_of(links: NodeLinks, name: str) -> list[tuple[str, bool]]:
+    snapshots = links.by_name[name].snapshots if name in links.by_name else ()
+    return [(each.fingerprint, each.is_all) for each in snapshots]
+
+
 def indexed_by(links: NodeLinks, panel: Panel, changed_ms: Mapping[str, int]) -> Indexed:
-    """How new each member's notes are: as it says, or else as new as its scorer."""
+    """How new each member's notes are: as new as its snapshot, and as any unexplained change."""
     until_ms = {name: changed_ms.get(name, 0) for name in panel.names}
     for name, fingerprint in zip(panel.names, panel.fingerprints, strict=True):
         for each in links.by_name[name].snapshots if name in links.by_name else ():
             if each.fingerprint == fingerprint:
-                until_ms[name] = 1000 * (each.notes_until_s or each.made_s)
+                until_ms[name] = max(until_ms[name], 1000 * (each.notes_until_s or each.made_s))
     return Indexed(until_ms, panel.budget)
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch.record import (
+    OF_0_7_0,
     Calibration,
     ConfirmedCases,
     EpochRecord,
@@ -15,6 +16,7 @@ from concordance.epoch.record import (
 from concordance.epoch.services import placed_among
 from concordance.epoch.suspension import carried
 from concordance.hub.calibration.panel import (
+    beside_a_snapshot,
     changed_unsaid,
     differs_from,
     indexed_by,
@@ -194,7 +196,7 @@ class Planner:
             panel = panel_following(self._links, following, previous, questions.catalogue)
         else:
             panel = self._panel(request, previous, others, questions, returning, promotes=promotes)
-        changed_ms = self._changed_ms(panel, newest) if newest else {}
+        changed_ms = await self._changed_ms(panel, newest)
         indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
         if takes_window and newest:
             tries = newest.record.rescored + 1 if request.if_changed or returning else 0
@@ -270,10 +272,22 @@ class Planner:
         ):
             raise Outdated
 
-    def _changed_ms(self, panel: Panel, parent: Epoch) -> dict[str, int]:
-        """A scorer's time is taken once, so that planning again gives the same plan."""
+    async def _changed_ms(self, panel: Panel, parent: Epoch | None) -> dict[str, int]:
+        """By member, the time before which no confirmed case counts for it, whatever its snapshot.
+
+        A scorer's time is taken once, so that planning again gives the same plan.
+        """
+        if parent is None:  # nothing says what has changed since a removed service's questions
+            await self._confirmations.read_majority()
+            is_made_again = any(self._confirmations.sample.answers(self._epochs.service))
+            return dict.fromkeys(panel.names if is_made_again else (), clock_us() // 1000)
         found = {e: ms for e, ms in parent.calibration.history.changed_ms if e in panel.names}
-        for each in changed_unsaid(self._links, panel, parent.record):
+        changed = changed_unsaid(self._links, panel, parent.record)
+        is_undated = parent.record.format_version <= OF_0_7_0  # which went by any snapshot
+        if is_undated and (beside := beside_a_snapshot(self._links, panel)):
+            async for earlier in self._epochs.history(parent.record):
+                changed += set(beside).intersection(changed_unsaid(self._links, panel, earlier))
+        for each in changed:
             if self._first_seen.get(each.name, ("", 0))[0] != each.fingerprint:
                 self._first_seen[each.name] = each.fingerprint, clock_us() // 1000
             found[each.name] = self._first_seen[each.name][1]

@@ -30,6 +30,14 @@ async def refuse_if_calibrated_since(epochs: ServiceEpochs, seen: int, newest: E
     raise _overtaken("calibration")
 
 
+async def refuse_if_removed_since(
+    epochs: ServiceEpochs, seen: int | None, newest: Epoch | None
+) -> None:
+    """Or a request that was meant for the service as it stood would make it anew."""
+    if seen and newest is None and await epochs.whole.has(seen, epochs.service):
+        raise _overtaken("services")
+
+
 async def epoch_seen(epochs: ServiceEpochs, seen: int | None, newest: Epoch | None) -> Epoch | None:
     """The last epoch that a request's sender can have known of.
 

@@ -399,6 +399,11 @@ class Epochs:
         found = [await self._archive.records(entry) for entry in entries]
         return any(found) and all(service not in records for records in found)
 
+    async def has(self, number: int, service: str) -> bool:
+        """Whether this disk has that epoch, and the service is in it."""
+        entries = [entry for entry in self._archive.entries() if entry.number == number]
+        return any([service in await self._archive.records(entry) for entry in entries])
+
     async def first_to_use(self, record: EpochRecord) -> int:
         """The number of the first epoch with this one's calibration."""
         return await self._archive.first_to_use(record)

@@ -44,6 +44,7 @@ class _Ranker(NamedTuple):
 class ModelScorer:
     """The configured models, with the profiles of one snapshot. Threads may share one."""
 
+    only_snapshot = True
     _takes_both = True  # the models read a question's text, and the profiles its findings
 
     def __init__(self, name: str, options: Mapping[str, object]) -> None:

@@ -45,7 +45,7 @@ class ProfileScorer:
     The first opening of a snapshot fits the model for lists, so that no question waits for it.
     """
 
-    inline = True
+    inline = only_snapshot = True
 
     def __init__(self, snapshot: Path, manifest: Manifest, min_patients: int) -> None:
         self._index = index = Index(snapshot, manifest)
