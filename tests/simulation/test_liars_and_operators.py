@@ -10,11 +10,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from concordance.hub.epochs.lifecycle import Epochs
 from concordance.wire import messages as m
 from concordance.wire.api import CalibrationRequest
 from concordance.wire.channel import WITH_HUB
 from concordance.wire.dialling import keep_linked
 from concordance.wire.tls import Credentials
+from tests.simulation.machine.scheduler import world
+from tests.simulation.test_services import add_lists
 
 pytestmark = pytest.mark.simulated
 
@@ -141,3 +144,37 @@ def test_a_liar_that_prepares_an_unchanged_catalogue_holds_up_nothing_for_long(c
             began_s = time.monotonic()
             assert client.calibrate(request).outcome == "acknowledged"
             assert time.monotonic() - began_s < 60
+
+
+@pytest.mark.parametrize("request_", ["calibrate", "revert"])
+def test_a_liar_that_is_taken_back_just_before_each_save_fails_no_request(
+    consortium, monkeypatch, request_
+):
+    """Every service follows a member that is taken back, so a calibration of one no longer fits."""
+    due, taken_back, propose_all = [], [], Epochs.propose_all
+
+    async def script(names, liars):
+        for number, name in enumerate(itertools.cycle(names)):
+            await until(lambda: due)
+            pinned = liars[name, "hub-1"].pinned
+            for hub in consortium.hubs:
+                liars[name, hub].tell(fingerprints=(f"{number:032x}",))
+            await until(lambda name=name, pinned=pinned: liars[name, "hub-1"].pinned > pinned)
+            taken_back.append(due.pop())
+
+    async def overtaken(epochs, *terms):
+        if world.process.host is world.host("hub-1"):
+            due.append(True)
+            await until(lambda: not due)
+        return await propose_all(epochs, *terms)
+
+    with lying(consortium, script), consortium.client("hub-1") as client:
+        if request_ == "calibrate":
+            add_lists(consortium, force=True)
+            request = more_cases(consortium)
+        else:
+            client.calibrate(more_cases(consortium))
+            request = CalibrationRequest(back_to=0)
+        monkeypatch.setattr(Epochs, "propose_all", overtaken)
+        assert client.calibrate(request).outcome in ("acknowledged", "saved")
+    assert len(taken_back) == {"calibrate": 3, "revert": 1}[request_]

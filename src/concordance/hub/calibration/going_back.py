@@ -141,7 +141,8 @@ class _Undoing:
             require_caller(abandoned)
         elif calibrated(newest.record) == calibrated(record):  # another hub has built on it
             return newest
-        if await asyncio.to_thread(liars_could_cause, self._first, newest):
+        is_other = calibrated(newest.record) != calibrated(self._first.record)
+        if is_other and await asyncio.to_thread(liars_could_cause, self._first, newest):
             await epoch_seen(self._epochs, self._seen, newest)  # which refuses an operator's
         else:
             await refuse_if_calibrated_since(self._epochs, self._seen, newest.record)

@@ -33,7 +33,7 @@ from concordance.hub.worker import Worker
 log = logging.getLogger(__name__)
 
 _DISK_CHECK_S = 10.0  # for room that has run short or come back
-_READERS_NICENESS = 15
+_READERS_NICENESS = 10
 
 
 class _Spare:
