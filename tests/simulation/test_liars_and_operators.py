@@ -157,15 +157,16 @@ def test_a_liar_that_is_taken_back_just_before_each_save_fails_no_request(
         for number, name in enumerate(itertools.cycle(names)):
             await until(lambda: due)
             pinned = liars[name, "hub-1"].pinned
+            new = m.Preparation(f"{number:032x}", liars[name, "hub-1"].wanted[0].catalogue)
             for hub in consortium.hubs:
-                liars[name, hub].tell(fingerprints=(f"{number:032x}",))
+                liars[name, hub].tell(fingerprints=(new.fingerprint,), prepared=(new,))
             await until(lambda name=name, pinned=pinned: liars[name, "hub-1"].pinned > pinned)
             taken_back.append(due.pop())
 
     async def overtaken(epochs, *terms):
         if world.process.host is world.host("hub-1"):
             due.append(True)
-            await until(lambda: not due)
+            await asyncio.wait_for(until(lambda: not due), 120)
         return await propose_all(epochs, *terms)
 
     with lying(consortium, script), consortium.client("hub-1") as client:
