@@ -152,7 +152,7 @@ async def revert(scene, calibration):
     epochs.newest.return_value = epochs.load.return_value = Epoch(record, calibration)
     epochs.others.return_value = []
     epochs.whole.propose_all.side_effect = InterruptedError
-    links, request = Mock(absence=lambda *_: None), CalibrationRequest(back_to=1)
+    links, request = Mock(absence=lambda *_: None, by_name={}), CalibrationRequest(back_to=1)
     links.pins.removed_cases.has_any_after.return_value = False
     others = dict.fromkeys(["hear_witnesses", "refuse_if_calibrated_since"], AsyncMock())
     others["catalogue_prepared"] = lambda *_: nullcontext()

@@ -218,3 +218,17 @@ def test_a_refusal_is_undecided_exactly_if_the_tombstones_were_made(is_written):
         assert refusal.value.problem.cause == ("undecided" if is_written else None)
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("wording", ["chest pain", "a hot and swollen toe since Monday night"])
+def test_a_removal_takes_only_a_detailed_wording_out_of_another_service(tmp_path, wording):
+    def service_with(answers):
+        cases = [LabelledQuestion(wording, each) for each in answers]
+        return after(None, questions=[*cases, LabelledQuestion("rash", "flu")], catalogue=OLD)
+
+    own, other = service_with(["gout"]), service_with(["flu", "dropsy"])
+    [id] = [each.id for each in cases_in(own) if each.case.question == wording]
+    removed = RemovedCases(StandingOrders(tmp_path), b"secret")
+    removed.note(removals.names_to_note(own, [id], "ward"), 1 << 50)
+    assert len(removals.brought_back(other, 1, removed, "ward")) == 2  # as from an older backup
+    assert len(removals.brought_back(other, 1, removed, "triage")) == 2 * (wording != "chest pain")

@@ -107,7 +107,7 @@ class _Undoing:
         (record, calibration), links = self.old, self._links
         await hear_witnesses(links, self.panel)
         made_in = await self._epochs.first_to_use(record)
-        if removals.brought_back(calibration, made_in, links.pins.removed_cases):
+        if removals.brought_back(calibration, made_in, links.pins.removed_cases, record.service):
             raise _refusal(record, "it has cases that were removed since")
         if objection := _objection(self.old, self._first, roster):
             raise _refusal(record, objection)

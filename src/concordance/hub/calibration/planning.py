@@ -297,7 +297,7 @@ class Planner:
         stored = without_replies(confirmed_cases.from_files(epoch))
         removed = self._links.pins.removed_cases
         made_in = await self._epochs.first_to_use(epoch.record)
-        return removals.less_removed(stored, made_in, removed, request.remove)
+        return removals.less_removed(stored, made_in, removed, request.remove, epoch.record.service)
 
     def _panel(
         self,

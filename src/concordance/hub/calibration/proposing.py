@@ -92,7 +92,9 @@ class Proposer:
         names: set[str] = set()
         if (ids := plan.request.remove) and plan.parent:
             stored = without_replies(confirmed_cases.from_files(plan.parent))
-            names = await self._epochs.tables.compute(removals.names_to_note, stored, ids)
+            names = await self._epochs.tables.compute(
+                removals.names_to_note, stored, ids, self._epochs.service
+            )
         is_written = False
 
         def on_written() -> None:

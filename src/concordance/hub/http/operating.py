@@ -245,7 +245,9 @@ class Operating:
         record, calibration = epoch = await self._epoch(request)
         cases = await self._hub.epochs.tables.study_for_a_reader(stored_cases.listed, *epoch)
         made_in = await self._hub.epochs.first_to_use(record)
-        if gone := removals.brought_back(calibration, made_in, self._hub.links.pins.removed_cases):
+        if gone := removals.brought_back(
+            calibration, made_in, self._hub.links.pins.removed_cases, record.service
+        ):
             cases = [replace(each, is_removed=each.id in gone) for each in cases]
         return as_json(cases)
 

@@ -26,6 +26,7 @@ from collections.abc import Collection, Iterable, Sequence, Set
 
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.ledger.standing import StandingOrders, key_of
+from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.catalogue import fold
 from concordance.wire.messages import MAX_REMOVALS_BYTES, Order, name_of_page
 
@@ -48,9 +49,9 @@ def clock_us() -> int:
     return time.time_ns() // 1000
 
 
-def names_of(case: CalibrationQuestion) -> tuple[str, str]:
-    """What a tombstone on this case may bear: its id, or its wording."""
-    return name_of_id(case.id), fold(case.question)
+def names_of(case: CalibrationQuestion, service: str = DEFAULT_SERVICE) -> tuple[str, str, str]:
+    """What a tombstone on this case may bear: its id, or its wording in any service or in this."""
+    return name_of_id(case.id), (wording := fold(case.question)), f"{wording} \0\0 {service}"
 
 
 def name_of_id(id: str) -> str:

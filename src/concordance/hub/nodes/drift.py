@@ -554,9 +554,10 @@ class DriftCheck:
 
     def _sendable(self, subject: _Subject, cases: list[ScoredQuestion]) -> Iterator[ScoredQuestion]:
         """Cases with identifiers, and removed ones that a restore brought back, are not sent."""
-        names = (name for each in cases for name in names_of(each.asked))
+        service = subject.record.service
+        names = (name for each in cases for name in names_of(each.asked, service))
         gone = self._links.pins.removed_cases.among(names, subject.record.number, subject.heeded)
-        kept = (each for each in cases if gone.isdisjoint(names_of(each.asked)))
+        kept = (each for each in cases if gone.isdisjoint(names_of(each.asked, service)))
         return (
             each for each in kept if not identifiers_in(each.asked.question, each.asked.candidates)
         )
