@@ -108,6 +108,12 @@ def test_status_names_a_removed_hub_that_a_restore_lets_back_in(make_cluster, tm
     operate(cluster, "hub", "remove", cluster.directory, name, "--force")
     lose_the_nodes_disks_too(cluster)
     lose_the_disk_and_restore(cluster, tmp_path)
+    assert not cluster.status("hub-0").answering_hubs  # since kits and nodes have the statement
+    cluster.kill("hub-0", *cluster.nodes)
+    for path in list(cluster.directory.glob(f"*/*/{FILE_NAME}")):
+        path.unlink()
+    lose_the_nodes_disks_too(cluster)
+    lose_the_disk_and_restore(cluster, tmp_path)
     assert f"accept the removed hub {name}" in operate(cluster, "status").stdout
     operate(cluster, "hub", "remove", cluster.directory, name)
     assert "revocation_lost" not in operate(cluster, "status").stdout

@@ -155,6 +155,8 @@ def test_the_newest_format_is_saved_only_once_every_linked_hub_reads_it(tmp_path
         with pytest.raises(HubRefusal, match="hub-2 could not read"):
             await hub.calibrate()
         assert await world.agreed() == muting
+        await world.hubs[2].kill()
+        await world.until(lambda: not hub.epochs.older_hubs())  # one that is gone is no bar
         older.clear()
         await world.hubs[2].restart()
         await world.until(lambda: not hub.epochs.older_hubs())

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import create_autospec
 
@@ -12,7 +13,8 @@ from msgspec.structs import replace
 
 from concordance.cli.commands.access import revoke_member
 from concordance.client.blocking import Client
-from concordance.hub.ledger.addresses import follow_addresses, moving, ordered_addresses
+from concordance.hub.ledger.addresses import moving, ordered_addresses
+from concordance.hub.ledger.following import Following
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.muting import by_operator
 from concordance.hub.refusal import HubRefusal
@@ -85,6 +87,11 @@ def test_a_muting_that_stalls_after_its_check_does_not_land_after_a_later_one(
     simulate(main, tmp_path)
 
 
+def book_at(hub, authority):
+    certificate = Path(shutil.copy(authority.certificate_path, hub.folder))
+    return AddressBook(authority.consortium, certificate, hub.folder)
+
+
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("is_cut_off", [False, True])
 def test_of_two_changes_of_hubs_from_two_folders_one_is_refused(tmp_path, is_cut_off, seed):
@@ -95,8 +102,8 @@ def test_of_two_changes_of_hubs_from_two_folders_one_is_refused(tmp_path, is_cut
     removal, addition = remove_hub(authority, "gone"), add_hub(copy, parse_hub("new=c.test"), 1)
 
     async def change(hub, addresses):
-        book = AddressBook(authority.consortium, authority.certificate_path, hub.folder)
-        hub.spawn(follow_addresses(hub.orders, book, lambda _: None))
+        book = book_at(hub, authority)
+        hub.spawn(Following(hub.orders, book, lambda _: None).run())
         with suppress(HubRefusal):
             await hub.give(lambda: moving(book, hub.orders, replace(addresses, replaces=known)))
             return addresses.number
@@ -146,14 +153,14 @@ def test_the_name_of_a_removed_hub_is_refused_whatever_the_folder_knows(tmp_path
 
     async def main(world):
         a, b, _ = await calibrated(world)
-        book, admitted = AddressBook(authority.consortium, authority.certificate_path, a.folder), []
-        a.spawn(follow_addresses(a.orders, book, admitted.append))
+        book, admitted = book_at(a, authority), []
+        a.spawn(Following(a.orders, book, admitted.append).run())
         for addresses in changes:
             assert await a.give(partial(moving, book, a.orders, addresses))
         assert ["extra"] in admitted
         await b.restart(wipe=True)
         await world.agreed()
-        empty = AddressBook(authority.consortium, authority.certificate_path, b.folder)
+        empty = book_at(b, authority)
         assert await refusal(b.give(partial(moving, empty, b.orders, again))) == "conflict"
         await b.give({"switch/addresses": copy.book.encoded})  # as a hub of 0.5.0 would
         await world.until(lambda: book.answering == ["extra"])

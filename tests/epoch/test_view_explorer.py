@@ -71,6 +71,17 @@ class EndsTheOldSetupAlone(Views):
             self._keep(terms=max(self.kept.terms, terms))
 
 
+class TrustsItsOwnList(Views):
+    is_outdated = False
+
+
+class SkipsTwoChanges(Views):
+    def absentees_needed(self, view):
+        setups = self.kept.terms.setups
+        is_whole = all(view.members >= {*each.replicas} for each in setups)
+        return frozenset() if is_whole else super().absentees_needed(view)
+
+
 def on_a_majority(quorum, voters):
     return 2 * len(voters) > len(quorum.replicas)
 
@@ -78,6 +89,9 @@ def on_a_majority(quorum, voters):
 RESTARTED, LEFT_OUT = "the only replica in both has restarted", "one is left out, and then another"
 # If a change to the protocol or the model lowers one, find out why.
 STATES = {LEFT_OUT: 22_400, RESTARTED: 31_376, "a power cut": 2_955}
+FOUNDER, NEWCOMER = "the founder's disk goes back", "and another has never joined"
+STATES |= {FOUNDER: 58_227, NEWCOMER: 1_368, "one becomes two": 705, "one of two is removed": 904}
+STATES |= {"a crash as one of four is removed": 9_072}
 
 
 @pytest.mark.parametrize("name", STATES)
@@ -108,6 +122,8 @@ def test_p3_is_lost_if_a_bare_majority_saves():
         (NeverStores, RESTARTED),
         (NamesReplicasAndNotRuns, "it goes on without the one that it left out"),
         (VotesWhileItJoins, LEFT_OUT),
+        (TrustsItsOwnList, FOUNDER),
+        (SkipsTwoChanges, NEWCOMER),
     ],
 )
 def test_p3_is_lost_without_any_one_rule(variant, name):

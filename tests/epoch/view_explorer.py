@@ -16,13 +16,23 @@ from dataclasses import dataclass
 from itertools import combinations
 from typing import NamedTuple
 
-from concordance.epoch.views import Kept, Setup, Stage, Terms, View, Views, Witnesses, replicas_of
+from concordance.epoch.views import (
+    NOBODY,
+    Kept,
+    Setup,
+    Stage,
+    Terms,
+    View,
+    Views,
+    Witnesses,
+    replicas_of,
+)
 from tests.epoch.observer import Table, Violation, cache_pure_methods
 
 # One honest node stands for each set of witnesses. test_views.py checks the counting.
 OLD, NEW = Witnesses(("old",)), Witnesses(("other",))
-THREE, FIVE = tuple("ABC"), tuple("ABCDE")
-USUAL = Setup(THREE, OLD)
+TWO, THREE, FOUR, FIVE = map(tuple, ("AB", "ABC", "ABCD", "ABCDE"))
+USUAL, GROWN = Setup(THREE, OLD), Setup(THREE, OLD, 1)
 LOST = "a saved write is lost"
 SEARCHED_STEPS = "hears", "goes_on", "proposes", "recovers", "votes", "restarts"
 STRAY_STEPS = *SEARCHED_STEPS, *["hears", "reads", "stores", "steps", "votes"] * 2
@@ -34,11 +44,15 @@ class Scope:
 
     "AC" is A's proposal of itself and C, "AC+" the same for the last of the setups, and "?" any
     proposal. "a" is a restart of A, and "!" any restart. With no plan, they come at any time.
+    If the last setup has a statement, a restart reads that, and the replicas that it removes count
+    as lost disks until the first setup is over.
     """
 
     plan: str = ""
     first: Setup = USUAL
     wanted: tuple[Setup, ...] = ()  # others that a proposal may ask for
+    founder: str = ""  # it was once the only replica, and its disk may go back to then
+    newcomer: str = ""  # it was added, but has never joined a view
 
 
 class Hub(NamedTuple):
@@ -162,17 +176,19 @@ class Explorer:
     def _start(self):
         """Every replica has loaded the first view, unless the setup has no witnesses."""
         first, hubs = self.scope.first, []
-        view = View(1, tuple((name, name) for name in first.replicas), (first,))
+        members = [name for name in first.replicas if name != self.scope.newcomer]
+        view = View(1, tuple((name, name) for name in members), (first,))
         for name in self.names:
             views = self.new_views(name, name, self.empty[name])
-            if name in first.replicas and first.witnesses.names:
+            if name in members and first.witnesses.names:
                 views = self.new_views(name, name, Kept(Terms(1, True, (first,)), 1, 1))
                 views._set(view=view, stage=Stage.LOADED, is_trusted=True)
-            if name in first.replicas:
+            if name in members:
                 views.note_recovered()
-            hubs.append(Hub(self.table.add_object(views), is_voter=name in first.replicas))
+            hubs.append(Hub(self.table.add_object(views), is_voter=name in members))
         self._first = [self._views(hub).kept for hub in hubs]
-        return World(tuple(hubs))
+        notes = ((each, *note) for each in first.witnesses.names for note in view.notes.items())
+        return World(tuple(hubs), notes=frozenset(notes))
 
     def _views(self, hub):
         return self.table.values[hub.views]
@@ -267,6 +283,8 @@ class Explorer:
         name = self.names[at]
         for wanted, members in self._majorities:
             word = name + "".join(members).replace(name, "") + "+" * (wanted != self.scope.first)
+            if wanted.statement < self._views(world.hubs[at]).kept.terms.setups[-1].statement:
+                continue
             if name in members and self._cut.isdisjoint(members) and self._is_due(world, word, "?"):
                 hub = self._hearing(world, world.hubs[at], members)
                 hub = self._forgetting(
@@ -283,7 +301,7 @@ class Explorer:
         hub, heard = world.hubs[at], frozenset()
         while not hub.is_voter and (unheard := self.pure_quorum(hub.views).replicas - heard):
             hub, heard = self._hearing(world, hub, unheard), heard | unheard
-        if self.names[at] in heard and self._views(hub).is_open:
+        if self.names[at] in heard and self.pure_quorum(hub.views).is_open:
             has = hub.has or bool(hub.shown & heard)
             hub = hub._replace(views=self.pure_recovered(hub.views), has=has, is_voter=True)
             votes = frozenset(each for each in world.votes if each[1] != self.names[at])
@@ -314,6 +332,11 @@ class Explorer:
         hub, name = world.hubs[at], self.names[at]
         same = (kept := self._views(hub).kept), hub.has
         is_due = self._is_due(world, name.lower(), "!")
+        if name == self.scope.founder:
+            disks = [
+                *disks,
+                *((Kept(Terms(n, True, (Setup((name,)),)), n, n), False) for n in (0, 1)),
+            ]
         for disk in dict.fromkeys([same, (kept, False), *disks]) if is_due else ():
             views = self.pure_start(name, f"{name}{world.turn}", disk[0])
             own = self.table.values[views]
@@ -327,7 +350,13 @@ class Explorer:
     def _are_few_damaged(self, world):
         """A minority of each setup that is or may come to be in use."""
         damaged = {n for n, hub in zip(self.names, world.hubs, strict=True) if hub.is_damaged}
-        return all(2 * len(damaged.intersection(e.replicas)) < len(e.replicas) for e in self.setups)
+        first, last = {*self.setups[0].replicas}, self.setups[-1]
+        setups = self.setups
+        if last.statement and self._terms(world).setups == (last,):
+            setups = (last,)
+        elif last.statement and 2 * len(first - ({*last.replicas} - damaged)) > len(first):
+            return False
+        return all(2 * len(damaged.intersection(e.replicas)) < len(e.replicas) for e in setups)
 
     # The calls into the real code. Each is a function of its arguments alone, and is cached.
 
@@ -336,7 +365,9 @@ class Explorer:
         return self.table.add_object(copy)
 
     def pure_start(self, name, run, kept):
-        return self.table.add_object(self.new_views(name, run, kept))
+        views = self.new_views(name, run, kept)
+        views.stated = self.setups[-1]
+        return self.table.add_object(views)
 
     def pure_quorum(self, views):
         return self.table.values[views].quorum
@@ -394,6 +425,12 @@ SEARCHED = {
     "the first witnesses": Scope("ABC+ a AB+", Setup(THREE), (Setup(THREE, OLD),)),
     "the last witnesses": Scope("AC+ a AB", wanted=(Setup(THREE),)),
     "a replica is replaced": Scope("ABD+ a AC", wanted=(Setup(tuple("ABD"), OLD),)),
+    "one of two is removed": Scope("! A+ !", Setup(TWO, OLD), (Setup(("A",), OLD, 1),)),
+    "one of three is removed": Scope("AC ! AB+", wanted=(Setup(TWO, OLD, 1),)),
+    "a crash as one of four is removed": Scope("! ABC+", Setup(FOUR), (Setup(THREE, NOBODY, 1),)),
+    "one becomes two": Scope("! AB+ !", Setup(("A",)), (Setup(TWO, OLD, 1),)),
+    "the founder's disk goes back": Scope("AC a AB", GROWN, founder="A"),
+    "and another has never joined": Scope("a AC", GROWN, founder="A", newcomer="C"),
 }
 LARGE = {
     "any two views": Scope("? ?"),
@@ -407,6 +444,9 @@ WALKED = {
     "a replica is replaced": Scope(wanted=(Setup(tuple("ABD"), OLD),)),
     "from three to five": Scope(wanted=(Setup(FIVE, NEW),)),
     "from three to five, with no witnesses": Scope("", Setup(THREE), (Setup(FIVE),)),
+    "from four to three": Scope("", Setup(FOUR, OLD), (Setup(THREE, OLD, 1),)),
+    "from four to three, with no witnesses": Scope("", Setup(FOUR), (Setup(THREE, NOBODY, 1),)),
+    "from three to two": Scope(wanted=(Setup(TWO, OLD, 1),)),
 }
 
 if __name__ == "__main__":

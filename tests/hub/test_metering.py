@@ -143,7 +143,8 @@ def is_closed(connection):
 @pytest.mark.parametrize("sent", [b"", b"\x16\x03\x01"], ids=["silent", "half a handshake"])
 def test_unfinished_links_hold_few_descriptors_and_push_out_no_other_address(sent, caplog):
     async def main(stack):
-        credentials = SimpleNamespace(server=ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+        server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        credentials = SimpleNamespace(server=server, introduction=None)
         listener, connections = LinkListener("127.0.0.1:0", credentials, None, None, None), []
         listener._most_unfinished, running = 10, asyncio.create_task(listener.run())
         for host in ["127.0.0.3"] + ["127.0.0.2"] * 99:

@@ -98,6 +98,7 @@ def examples(consortium, answered):
         ],
         "POST /v1/prunings": [{"keep": 1_000}],
         "POST /v1/resumptions": [{"clearance": "a"}],
+        "POST /v1/thefts": [{"number": 1}],
         "POST /v1/explanations": [{"answer_id": "a"}],
         "POST /v1/confirmation-revisions": [""],
         "POST /v1/order-revisions": ["?for=<emergency>"],

@@ -1,5 +1,6 @@
 """The stored form of a hub's move."""
 
+import shutil
 from pathlib import Path
 
 from concordance.wire.addresses import FILE_NAME, AddressBook
@@ -10,7 +11,7 @@ HUBS = (HubEntry("hub-0", "old.example.org:7400", "https://old.example.org:7443"
 
 
 def opened(folder, consortium="sample"):
-    return AddressBook(Consortium(consortium, HUBS), SAMPLE / "authority.crt", folder).hubs["hub-0"]
+    return AddressBook(Consortium(consortium, HUBS), folder / "authority.crt", folder).hubs["hub-0"]
 
 
 def test_the_saved_sample_opens():
@@ -21,6 +22,7 @@ def test_the_saved_sample_opens():
 def test_a_damaged_file_or_another_consortiums_leaves_the_configured_addresses(tmp_path):
     assert opened(SAMPLE, "another") == HUBS[0]
     stored = (SAMPLE / FILE_NAME).read_bytes()
+    shutil.copy(SAMPLE / "authority.crt", tmp_path)
     for damaged in (stored[:50], stored.replace(b"new.", b"bad."), b"\xff"):
         (tmp_path / FILE_NAME).write_bytes(damaged)
         assert opened(tmp_path) == HUBS[0]

@@ -97,7 +97,7 @@ def test_the_handshake_names_the_hubs_host():
         async with await asyncio.start_server(listen, "127.0.0.1", 0) as server:
             hub = HubEntry("hub-0", f"localhost:{server.sockets[0].getsockname()[1]}", "", "")
             credentials = SimpleNamespace(client=ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
-            credentials.client.check_hostname = False
+            credentials.client.check_hostname, credentials.introduction = False, None
             with pytest.raises(OSError):
                 await dialling.dial(hub, credentials, None)
         return await first_bytes

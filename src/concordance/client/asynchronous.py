@@ -445,6 +445,12 @@ class AsyncClient:
         body = _encode(api.Resumption(clearance))
         return await self._every(Request("POST", "/v1/resumptions", token, body), api.Done)
 
+    async def report_theft(
+        self, token: str, addresses: "Addresses"
+    ) -> dict[str, api.Done | Failure]:
+        """Has each hub follow the addresses, saved or not. The authority signs both arguments."""
+        return await self._every(Request("POST", "/v1/thefts", token, _encode(addresses)), api.Done)
+
     async def default_candidates(self, *, service: str | None = None) -> list[str]:
         """The list that the active epoch uses when a question comes with none."""
         epoch = await self.summary(service=service)

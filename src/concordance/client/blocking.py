@@ -305,6 +305,7 @@ class Client:
     note_shown = _blocking(AsyncClient.note_shown)
     prune = _blocking(AsyncClient.prune)
     resume = _blocking(AsyncClient.resume)
+    report_theft = _blocking(AsyncClient.report_theft)
     move_hubs = _blocking(AsyncClient.move_hubs)
     add_member = _blocking(AsyncClient.add_member)
     remove_member = _blocking(AsyncClient.remove_member)

@@ -22,6 +22,11 @@ majority then saves a write, and a start must hear from all the others, as proto
 The replicas and their witnesses are a *setup*. A view that changes it answers to the old and the
 new together, and the old ends once all of its members have loaded it.
 
+Nobody links to a replica that the authority has removed, so nobody may wait for one. A view with
+*every* replica of a later statement therefore needs no other. Until it is loaded, a removed replica
+counts as a lost disk. A run whose setup is older than its statement votes only in a new view, since
+its disk may be from before others were added.
+
 There are no sockets, disks or clocks here. The caller has one duty: `kept` must be on disk, and its
 stores must go by `quorum`, before it sends `report`.
 """
@@ -145,6 +150,7 @@ class Views:
         self.name = name
         self.report = Report(run, kept)
         self.others: dict[str, Report] = {}
+        self.stated = Setup(())  # the replicas by the newest statement that the caller has
 
     @property
     def kept(self) -> Kept:
@@ -168,13 +174,25 @@ class Views:
         return self.is_open or (terms.is_established and terms.view == self.view.number)
 
     @property
+    def is_outdated(self) -> bool:
+        """Whether the authority has changed the replicas since the last setup."""
+        last = self.kept.terms.setups[-1]
+        return self.stated.statement > last.statement and self.stated.replicas != last.replicas
+
+    @property
+    def is_undercut(self) -> bool:
+        """Whether a later view has left a member out, as when disks went back and notes did not."""
+        return any(n in self.view.members and at > self.view.number for n, at in self.kept.notes)
+
+    @property
     def quorum(self) -> Quorum:
         """What the replica's stores go by."""
         terms, view = self.kept.terms, self.view
         replicas = replicas_of(terms.setups)
         if self.is_open:
             name = f"after {terms.view}" if terms.view else ""
-            return Quorum(replicas, name, may_vote=self.name in replicas)
+            is_sure = self.report.is_trusted or not self.is_outdated
+            return Quorum(replicas, name, may_vote=self.name in replicas and is_sure)
         digest = hashlib.sha256(msgspec.msgpack.encode(view)).hexdigest()[:16]
         is_loaded = self.report.stage == Stage.LOADED
         return Quorum(replicas, f"{view.number} {digest}", view.members or replicas, is_loaded)
@@ -211,7 +229,10 @@ class Views:
         numbers = (max(each.view.number, each.kept.joined) for each in reports.values())
         highest = max(*numbers, self.kept.terms.view, *dict(self.kept.notes).values())
         runs = tuple((name, reports[name].run) for name in sorted(members))
-        earlier = (setup for setup in self.kept.terms.setups if setup != wanted)
+        setups = self.kept.terms.setups
+        if not self.kept.terms.view:  # so each member has only the list that it first started with
+            setups += tuple(e for name, _ in runs for e in reports[name].kept.terms.setups)
+        earlier = (setup for setup in dict.fromkeys(setups) if setup != wanted)
         return View(highest + 1, runs, (*earlier, wanted))
 
     def propose(self, view: View) -> None:
@@ -221,9 +242,13 @@ class Views:
 
     def absentees_needed(self, view: View) -> frozenset[str]:
         """If the members may lack a saved write, the replicas without whom nobody can tell."""
-        short = (setup for setup in self.kept.terms.setups if not self._hold_all(view, setup))
-        minority = (each for each in view.setups if not _is_majority(view.members, each))
-        return replicas_of([*short, *minority]) - view.members
+        last, setups = view.setups[-1], self.kept.terms.setups
+        short = [setup for setup in setups if not self._hold_all(view, setup)]
+        short += [each for each in view.setups if not _is_majority(view.members, each)]
+        # Two changes on, later views may have had none of that setup's replicas but one old disk.
+        short += [each for each in setups if _changes_between(each, last) > 1]
+        needed = (last if _changes_between(each, last) else each for each in short)
+        return replicas_of(needed) - view.members
 
     def unread(self, view: View) -> list[Witnesses]:
         """The witnesses that some member must still read."""
@@ -299,6 +324,10 @@ class Views:
 
     def _keep(self, **fields: object) -> None:
         self._set(kept=replace(self.kept, **fields))
+
+
+def _changes_between(setup: Setup, later: Setup) -> int:
+    return len({*setup.replicas} ^ {*later.replicas}) if later.statement > setup.statement else 0
 
 
 def _is_majority(names: Set[str], setup: Setup) -> bool:

@@ -41,11 +41,12 @@ from concordance.hub.http.routes import Routes
 from concordance.hub.http.server import Server, is_loopback
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.hub.keys import digest_of_secret, public_half, read_secret, read_signing_key
-from concordance.hub.ledger.addresses import follow_addresses, is_of_former_hub
+from concordance.hub.ledger.addresses import is_of_former_hub, ordered_addresses
 from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.following import Following, Strangers
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.incarnation import Incarnations
 from concordance.hub.ledger.order_pages import OrderPages
@@ -69,7 +70,7 @@ from concordance.wire.channel import Handler
 from concordance.wire.dialling import keep_linked
 from concordance.wire.frames import Violation
 from concordance.wire.pump import Pump
-from concordance.wire.tls import Credentials, Identity
+from concordance.wire.tls import Credentials, Identity, Introduction
 
 log = logging.getLogger(__name__)
 
@@ -88,6 +89,8 @@ class Hub:
         secret = read_secret(config)
         make_folder(config.data_dir, 0o700)
         addresses = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+        orders = StandingOrders(config.data_dir)
+        addresses.follow(ordered_addresses(orders))  # as after a restore
         consortium = addresses.consortium
         if config.is_replica and not consortium.has_replica(config.name):
             if any(each.name == config.name for each in addresses.former):
@@ -95,8 +98,7 @@ class Hub:
             consortium = config.consortium  # the statement is from before this one was added
         credentials = Credentials(config.tls, tickets.signers(consortium, addresses.former))
         https_certificate = HttpsCertificate(*config.https_files)
-        orders = StandingOrders(config.data_dir)
-        signing_key = read_signing_key(config)
+        signing_key = read_signing_key(config, addresses)
         pages = OrderPages(orders, secret, consortium, config.name, signing_key)
         pins = OrderPins(orders, secret, pages)
         tokens = Tokens(config.tokens, orders, pins.removed_cases, addresses.authority)
@@ -117,6 +119,28 @@ class Hub:
             )
         peers.on_replays, peers.of_replays = drift.hear, drift.findings
         replication = Replication(consortium, signing_key, config.data_dir, peers, orders)
+
+        def follow_replicas() -> None:
+            present, former = addresses.consortium, addresses.former
+            links.addresses = addresses.encoded
+            if addresses.statement and present.has_replica(config.name) == config.is_replica:
+                peers.follow(present, addresses.number)
+                replication.follow(former)
+                for part in links, pages:
+                    part.follow(present, former)
+                if addresses.statement.replicas:
+                    credentials.trust(tickets.signers(present, former))
+
+        def must_restart(is_from_peer: bool) -> bool:
+            """One whose key has ended then stops, and says why."""
+            replicas = {hub.name for hub in addresses.consortium.hubs}
+            is_ended = public_half(signing_key) in {e.key for e in addresses.former if e.is_ended}
+            has_joined = viewing.views.kept.terms.view and currency.voting and peers.names
+            has_guessed = is_from_peer and replicas != {*peers.replicas} and not has_joined
+            return config.is_replica and config.name in replicas and (is_ended or has_guessed)
+
+        following = Following(orders, addresses, peers.admit, follow_replicas, must_restart)
+        credentials.introduction = Introduction(lambda: addresses.encoded, following.hear)
         links.stops.read(config.data_dir)
         tables = Tables(drift, TableFiles(config.data_dir, secret))
         epochs = Epochs(replication, links, tables, config.bridge_s)
@@ -134,6 +158,7 @@ class Hub:
             (replication, currency.keeper, confirmations.keeper),
             lambda: witnesses_for(epochs.settled_record, links.stored(0)),
             lambda: orders.written_off,
+            addresses.can_write_kit,
         )
         currency.wait_for_view = viewing.has_wanted_setup
         audit = None
@@ -175,13 +200,14 @@ class Hub:
             config.link_listen,
             credentials,
             links.admit,
-            partial(_route, orders, links, peers, pins, enrolling),
+            partial(_route, orders, links, peers, pins, enrolling, Strangers()),
             pump,
         )
         self.parts = Parts(
             config=config,
             credentials=credentials,
             addresses=addresses,
+            following=following,
             https_certificate=https_certificate,
             orders=orders,
             tokens=tokens,
@@ -211,17 +237,6 @@ class Hub:
         self._audit = audit
         stores = replication, orders, confirmations, audit.summaries if audit else None
         returning = partial(take_back_members, epochs, links, peers, services.calibrators)
-
-        def follow_replicas() -> None:
-            present, former = addresses.consortium, addresses.former
-            if addresses.statement and present.has_replica(config.name) == config.is_replica:
-                peers.follow(present, addresses.number)
-                replication.follow(former)
-                for part in links, pages:
-                    part.follow(present, former)
-                if addresses.statement.replicas:
-                    credentials.trust(tickets.signers(present, former))
-
         contained: dict[str, Duty | None] = {
             "telling nodes of orders": links.run,
             "telling nodes of erasures": partial(
@@ -235,9 +250,7 @@ class Hub:
             "watching for dark members": suspending.run,
             "taking back members": returning if config.automatic_rescoring else None,
             "looking for older cases": partial(disown_older_cases, epochs),
-            "following hubs' addresses": partial(
-                follow_addresses, orders, addresses, peers.admit, follow_replicas
-            ),
+            "following hubs' addresses": following.run,
             "shutting out revoked hubs": partial(_shut_out_revoked, orders, links, peers),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
             "keeping helpers": helpers.run,
@@ -346,6 +359,7 @@ def _route(
     peers: Peers,
     pins: OrderPins,
     enrolling: Enrolling | None,
+    strangers: Strangers,
     peer: Identity,
 ) -> Handler:
     """Any node that the authority signed may link. Only an epoch's members are asked."""
@@ -361,8 +375,8 @@ def _route(
         raise Violation("showed the certificate of an earlier hub of that name")
     # Until its orders are current, a replica may list an answering-only hub that was removed.
     is_listed = peer.name in peers.answering and pins.may_ask and not pins.is_behind
-    if peer.role == "hub" and (peer.name in peers.names or is_listed):
-        return peers
+    if peer.role == "hub":
+        return peers if peer.name in peers.names or is_listed else strangers
     raise Violation("is neither a node nor a hub that links to this one")
 
 

@@ -184,7 +184,8 @@ class LinkListener:
                 connection.close()
         if not has_turn:
             return
-        channel = Channel(self._route, dialled=False, admit=self._admit)
+        introduction = self._credentials.introduction
+        channel = Channel(self._route, dialled=False, admit=self._admit, introduction=introduction)
         try:
             stream = TlsStream(connection, self._credentials.server)
             stream.on_overhead = channel.charge_overhead

@@ -29,7 +29,7 @@ from concordance.wire.consortium import HubEntry
 from concordance.wire.dialling import keep_linked
 from concordance.wire.messages import Capacity
 from concordance.wire.stream import watch_sessions
-from concordance.wire.tls import Credentials
+from concordance.wire.tls import Credentials, Introduction
 
 _LOOK_AT_CERTIFICATE_S = 0.5
 _SWITCH_INTERVAL_S = 0.0005  # a link waits a few of these for a scorer that holds the GIL
@@ -86,6 +86,7 @@ class Node:
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         config = self._config
         book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
+        self._credentials.introduction = Introduction(lambda: book.encoded)
         kept = Memory(config.consortium.id, config.data_dir)
         parts = self._versions, self.consider, self.handle, kept, self._recorder
         giver = Giver(config, self._recorder, self.table_for) if config.gives_counts else None

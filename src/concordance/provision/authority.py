@@ -2,7 +2,7 @@
 
 authority/consortium.toml            the public facts
 authority/authority.crt, .key
-authority/addresses.json             the last statement of hubs that this folder signed
+authority/addresses.json             the last statement of hubs, which each hub's kit has too
 authority/issued/NAME/SERIAL.crt     every certificate, so that it can be renewed or revoked
 authority/revoked/NAME/SERIAL.crt    its key is never signed again
 kits/NAME/                           what is sent to a hub's or a hospital's host
@@ -184,10 +184,16 @@ class Authority:
         addresses = sign_addresses(self.consortium, number, places, self._read_key(), *keys)
         if tell:
             tell(addresses)
+        return self.record(addresses)
+
+    def record(self, addresses: Addresses) -> Addresses:
+        """Takes a statement that the hubs have. It goes into the kit of each hub that it keeps."""
         write_file(self._folder / FILE_NAME, json.encode(addresses))
         self.book = AddressBook(self.consortium, self.certificate_path, self._folder)
         self.consortium = self.book.consortium
         write_settings(self._folder / "consortium.toml", _Facts(1, self.consortium))
+        for kit in filter(Path.is_dir, map(self.kit, self.book.hubs)):
+            write_file(kit / FILE_NAME, json.encode(addresses))
         return addresses
 
     def admin_token(self) -> str:

@@ -24,7 +24,7 @@ from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.plan import check_name
 from concordance.provision.storage import rewrite_settings, write_file, write_settings
 from concordance.wire import certificates
-from concordance.wire.addresses import FILE_NAME, AddressBook
+from concordance.wire.addresses import AddressBook
 from concordance.wire.consortium import Consortium
 from concordance.wire.tickets import Verdict
 from concordance.wire.tls import TlsFiles
@@ -143,7 +143,7 @@ def _spend(
     config = replace(config, consortium=invitation.consortium)
     book.consortium, book.hubs = config.consortium, {e.name: e for e in config.consortium.hubs}
     verdict = asyncio.run(renewing.spend(ticket, [config.tls.key], config, book))
-    (config.data_dir / FILE_NAME).unlink(missing_ok=True)  # it is outdated, and hubs send it again
+    book.delete()  # hubs send the newest
     return config, verdict
 
 

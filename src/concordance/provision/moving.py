@@ -1,6 +1,7 @@
 """Moving, adding and removing hubs, as far as the operator's own files go.
 
-Each change is checked, then told to the replicas, and only then written. A refused one leaves none.
+Each change is checked, then told to the replicas, and only then written. A refused one leaves none,
+and one that was cut short is finished by giving it again.
 """
 
 import time
@@ -32,7 +33,7 @@ from concordance.provision.founding import (
 from concordance.provision.joining import NODE_CONFIG
 from concordance.provision.plan import HubPlan, check_name
 from concordance.provision.storage import read_key, rewrite_settings, write_file, write_settings
-from concordance.wire.addresses import Addresses, Place
+from concordance.wire.addresses import FILE_NAME, Addresses, Place
 from concordance.wire.api import UNCHANGED, Status
 from concordance.wire.certificates import BACKDATING, key_pem, name_and_role
 from concordance.wire.consortium import HubEntry, SigningKey
@@ -107,7 +108,10 @@ def add_hub(
     if as_replica and not is_replica:
         keys = (*book.consortium.keys, _kept_key(name, kit / SIGNING_KEY)), book.former
     places = [*_places_without(authority, name), _place(plan)]
-    addresses = authority.readdress(places, tell_of_kit, keys)
+    if is_replica and book.statement:  # a repeat, and writes may be waiting for this very replica
+        addresses = authority.record(book.statement)
+    else:
+        addresses = authority.readdress(places, tell_of_kit, keys)
     _update_kits(authority, kits)
     if not has_kit:
         write_hub_keys(authority, name, secret, days)
@@ -127,16 +131,17 @@ def add_hub(
             audit=model.audit and replace(model.audit, folder=AUDIT),
             spot_checks=None,
         )
+        write_file(kit / FILE_NAME, authority.book.encoded.encode())
         write_settings(kit / HUB_CONFIG, config)
     return addresses
 
 
-def follow_hubs(authority: Authority, client: Client) -> bool:
-    """Takes the hubs' own list, which may be newer than the folder's. False if none is in reach."""
-    views = [view for view in client.statuses().values() if isinstance(view, Status)]
-    for signed in filter(None, (view.signed_addresses for view in views)):
-        authority.book.follow(signed)
-    return bool(views)
+def follow_hubs(authority: Authority, client: Client) -> set[type]:
+    """Takes the hubs' own list, which may be newer. Returns the kinds of reply that they gave."""
+    for view in (outcomes := client.statuses().values()):
+        if isinstance(view, Status):
+            authority.book.follow(view.signed_addresses)
+    return set(map(type, outcomes))
 
 
 def may_hold_summaries(client: Client, name: str) -> bool:
@@ -177,7 +182,7 @@ def remove_hub(
         keys = others, (*(each for each in book.former if each not in own), *ended)
     kits = _read_kits(authority) if own else {}
     signed = authority.issued(name) + authority.revoked(name)
-    if name not in authority.book.hubs and (name, "hub") not in map(name_and_role, signed):
+    if not (own or name in book.hubs or (name, "hub") in map(name_and_role, signed)):
         raise ConcordanceError(f"{name} is not one of the hubs: {', '.join(authority.book.hubs)}")
     addresses = authority.readdress(_places_without(authority, name), tell, keys)
     _update_kits(authority, {path: each for path, each in kits.items() if each.name != name})

@@ -1,13 +1,18 @@
 """Where the hubs are now, after any moves, and which of them are replicas.
 
 The authority signs each change, so that no token, hub or node can send anyone to another address.
-Every process keeps the newest statement on its disk. It overrides the configured addresses of the
-replicas that it names. Once the replicas or their keys have changed, it also lists those, in place
-of the configured ones. Any other hub that it names is an answering-only hub.
+A statement overrides the configured addresses of the replicas that it names. Once the replicas or
+their keys have changed, it also lists those, in place of the configured ones. Any other hub that it
+names is an answering-only hub.
+
+Of two statements the higher stands, whoever shows it, so copies can't disagree. Every process keeps
+the newest in its `data_dir`, and in its kit if it can write there. It shows that to each hub that
+it links with. Backups have it among the orders.
 """
 
 import asyncio
 import logging
+import os
 import threading
 from collections.abc import Iterable
 from functools import cached_property
@@ -15,7 +20,6 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -83,19 +87,21 @@ class AddressBook:
     def __init__(self, consortium: Consortium, authority: Path, folder: Path) -> None:
         self._consortium = consortium
         self._authority = authority
-        self._path = folder / FILE_NAME
+        self._path, self._in_kit = folder / FILE_NAME, authority.with_name(FILE_NAME)
         self._storing = threading.Lock()
         self.statement: Addresses | None = None
         self.consortium = consortium  # with the present replicas
         self.former: tuple[SigningKey, ...] = ()
         self.changed = asyncio.Event()  # for its one reader to clear
         self.hubs: dict[str, HubEntry] = {hub.name: hub for hub in consortium.hubs}
-        try:
-            self._adopt(self.verified(self._path.read_bytes()))
-        except FileNotFoundError:
-            pass
-        except (BadAddresses, OSError) as error:
-            log.warning("%s is ignored until a hub sends it again: %s", self._path, error)
+        self._stored = {path: self._read(path) for path in (self._path, self._in_kit)}
+        if found := list(filter(None, self._stored.values())):
+            self._adopt(max(found, key=lambda each: each.number))
+
+    @property
+    def can_write_kit(self) -> bool:
+        """If not, a lost `data_dir` leaves only what the kit said when it was copied. It blocks."""
+        return os.access(self._in_kit.parent, os.W_OK)
 
     @cached_property
     def authority(self) -> AuthorityKey:
@@ -120,8 +126,7 @@ class AddressBook:
     def verified(self, encoded: bytes | str) -> Addresses:
         """Decode a statement, or raise `BadAddresses`."""
         try:
-            addresses = msgspec.json.decode(encoded, type=Addresses)
-            key = x509.load_pem_x509_certificate(self._authority.read_bytes()).public_key()
+            addresses, key = msgspec.json.decode(encoded, type=Addresses), self.authority.key
             if not isinstance(key, ec.EllipticCurvePublicKey):
                 raise InvalidSignature
             key.verify(addresses.signature, _statement(self._consortium, addresses), _SCHEME)
@@ -138,6 +143,8 @@ class AddressBook:
 
     def follow(self, encoded: bytes | str) -> bool:
         """The half of `take` that writes nothing. Returns whether there is something to store."""
+        if encoded in ("", self.encoded):
+            return False
         try:
             addresses = self.verified(encoded)
         except BadAddresses as error:
@@ -149,12 +156,29 @@ class AddressBook:
 
     def store(self) -> None:
         """The other half. It blocks, and may run in a thread."""
+        with self._storing:
+            for path in (self._path, self._in_kit) if self.can_write_kit else (self._path,):
+                try:
+                    if (statement := self.statement) != self._stored[path]:
+                        make_folder(path.parent)
+                        write_durably(path, msgspec.json.encode(statement))
+                        self._stored[path] = statement
+                except OSError as error:
+                    log.warning("the hubs' addresses were not stored: %s", error)
+
+    def delete(self) -> None:
+        """For a statement that leads to no hub any more."""
+        for path in self._stored:
+            path.unlink(missing_ok=True)
+
+    def _read(self, path: Path) -> Addresses | None:
         try:
-            with self._storing:
-                make_folder(self._path.parent)
-                write_durably(self._path, msgspec.json.encode(self.statement))
-        except OSError as error:
-            log.warning("the hubs' addresses were not stored: %s", error)
+            return self.verified(path.read_bytes())
+        except FileNotFoundError:
+            pass
+        except (BadAddresses, OSError) as error:
+            log.warning("%s is ignored until a hub sends it again: %s", path, error)
+        return None
 
     def _adopt(self, addresses: Addresses) -> None:
         self.statement, self.former = addresses, addresses.former

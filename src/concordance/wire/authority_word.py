@@ -30,16 +30,16 @@ class AuthorityKey:
 
     def __init__(self, consortium_id: str, certificate: Path) -> None:
         self._consortium_id = consortium_id
-        self._key = x509.load_pem_x509_certificate(certificate.read_bytes()).public_key()
+        self.key = x509.load_pem_x509_certificate(certificate.read_bytes()).public_key()
 
     def text_of(self, purpose: Purpose, signed: str) -> str | None:
         """None unless this consortium's authority signed it for this purpose."""
         try:
             named, text, signature = signed.split(".")
-            if named != purpose or not isinstance(self._key, ec.EllipticCurvePublicKey):
+            if named != purpose or not isinstance(self.key, ec.EllipticCurvePublicKey):
                 return None
             statement = _statement(purpose, text, self._consortium_id)
-            self._key.verify(bytes.fromhex(signature), statement, _SCHEME)
+            self.key.verify(bytes.fromhex(signature), statement, _SCHEME)
         except (ValueError, InvalidSignature):
             return None
         return text

@@ -19,7 +19,7 @@ from concordance.wire.frames import FrameReader, Violation, frame, frames_of
 from concordance.wire.messages import Heartbeat, Hello, Message
 from concordance.wire.meter import RESPONSES, UNASKED, Meter
 from concordance.wire.stream import Bare, TlsStream
-from concordance.wire.tls import Identity, identify
+from concordance.wire.tls import Identity, Introduction, identify
 
 # Silence is counted in ticks, not seconds, so that a process that was itself paused does not
 # blame its peers.
@@ -43,6 +43,7 @@ class Terms:
     receive_limit_bytes: int
     send_limit_bytes: int
     backlog_limit_bytes: int
+    says_hello: bool = True  # if not, the peer never takes the link for open
 
 
 _NODE, _HUB = messages.MAX_NODE_FRAME_BYTES, messages.MAX_HUB_FRAME_BYTES
@@ -97,7 +98,9 @@ class Channel(asyncio.Protocol):
         *,
         dialled: bool,
         admit: Callable[["Channel"], None] = lambda channel: None,
+        introduction: Introduction | None = None,
     ) -> None:
+        self._introduction = introduction or Introduction()
         self._admit = admit
         self._route = route
         self._dialled = dialled
@@ -198,7 +201,10 @@ class Channel(asyncio.Protocol):
             return
         self._terms = self._handler.terms
         self._reader = FrameReader(self._terms.receive_limit_bytes)
-        self.write(frame(msgspec.msgpack.encode(Hello(messages.PROTOCOL, __version__))))
+        if self._terms.says_hello:
+            addresses = self._introduction.show() if self.peer.role == "hub" else ""
+            hello = Hello(messages.PROTOCOL, __version__, addresses)
+            self.write(frame(msgspec.msgpack.encode(hello)))
         self._tick_later()
 
     def data_received(self, data: bytes) -> None:
@@ -339,6 +345,7 @@ class Channel(asyncio.Protocol):
                 f"{OTHER_RELEASE} {hello.version} (protocol {hello.protocol}), which cannot talk "
                 f"to version {__version__} (protocol {messages.PROTOCOL}){step}"
             )
+        self._introduction.hear(hello.addresses)
         self.version = hello.version
         with self.meter.paying_for(Hello, 0) if self.meter else nullcontext():
             handler.opened(self)
@@ -367,7 +374,7 @@ class Channel(asyncio.Protocol):
             self.close("has a certificate that has expired")
             return
         busy = self._wrote and self._silent_ticks == 1  # traffic both ways shows both ends alive
-        if not self._dialled and not busy:
+        if not self._dialled and not busy and self._terms.says_hello:
             self.send_now(Heartbeat())
         self._wrote = False
         self._tick_later()

@@ -46,7 +46,7 @@ async def dial(
         return handler
 
     connection = await open_socket(hub.link_address, proxy)
-    channel = Channel(route, dialled=True)
+    channel = Channel(route, dialled=True, introduction=credentials.introduction)
     stream = TlsStream(connection, credentials.client, server_name(hub.link_address))
     await stream.open(channel, _HANDSHAKE_TIMEOUT_S)
     return channel

@@ -1,6 +1,6 @@
 """What hubs and nodes say to each other. A frame holds a MessagePack list of these messages.
 
-The first frame each way is a `Hello`, whose shape never changes. A later release may add fields
+The first frame each way is a `Hello`, which every release can read. A later release may add fields
 with defaults at the end of a message without raising `PROTOCOL`: older peers skip them.
 """
 
@@ -42,11 +42,12 @@ def name_of_page(page: bytes) -> bytes:
     return hashlib.sha256(page).digest()[:8]
 
 
-class Hello(Struct):
+class Hello(Struct, omit_defaults=True):
     """The first frame on a link: the sender's protocol, and its release."""
 
     protocol: int
     version: Annotated[str, Meta(pattern=r"\A[0-9A-Za-z.+!-]{1,40}\Z")]
+    addresses: str = ""  # to a hub, the sender's signed `Addresses` as JSON, if it has any
 
     @property
     def is_compatible(self) -> bool:

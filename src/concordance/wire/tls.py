@@ -3,7 +3,7 @@
 import hashlib
 import logging
 import ssl
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -82,12 +82,21 @@ def stamp_of(*paths: Path) -> list[tuple[int, int]]:
     return [(each.st_ino, each.st_mtime_ns) for each in map(Path.stat, paths)]
 
 
+@dataclass(frozen=True)
+class Introduction:
+    """What a process does with statements of addresses.py as a link opens, before all else."""
+
+    show: Callable[[], str] = str  # to a hub
+    hear: Callable[[str], None] = lambda statement: None  # it may raise `Violation`
+
+
 class Credentials:
     """One process's TLS contexts, which follow its files so that a renewal needs no restart."""
 
     def __init__(self, files: TlsFiles, signers: Iterable[x509.Certificate] = ()) -> None:
         """Those who dial this process may also be vouched for by `signers`."""
         self.trust(signers)
+        self.introduction = Introduction()
         self._files = files
         self._problem: str | None = None
         try:

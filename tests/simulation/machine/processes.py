@@ -121,6 +121,21 @@ class Popen:
         self.process.at_end.append(file.close)
         return None, file
 
+    def start_afresh(self):
+        """As `execv` of its own command, for a process that writes to a log."""
+        old, pid, waiters = self.process, self.pid, self._waiters
+        self._close_sockets()
+        for child in _children.values():
+            if child.process.group == old.group and child is not self:
+                child.kill()
+        passed = [each for each in old.at_end if getattr(each, "func", None) is os.close]
+        old.at_end = [each for each in old.at_end if each not in (*passed, self._close_sockets)]
+        self.__init__(self.args, stdin=DEVNULL, stdout=sys.stdout, stderr=STDOUT)
+        del _children[self.pid]
+        self.pid, self._waiters = pid, waiters
+        self.process.at_end += [*passed, waiters.wake]
+        old.end(0)
+
     def _main(self):
         status = 0
         try:
@@ -219,6 +234,9 @@ def install():
         code
     )
     os.kill = lambda pid, n: _children[pid].send_signal(n) if pid in _children else kill(pid, n)
+    os.execv = lambda *_: next(
+        each for each in _children.values() if each.process is world.process
+    ).start_afresh()
     os.killpg, signal.signal, signal.pthread_sigmask = _kill_group, _set_handler, _block
     warnings.filterwarnings("ignore", ".* found in sys.modules", RuntimeWarning)  # of `runpy`
     os.setpriority = os.waitid = signal.alarm = signal.setitimer = lambda *_: None

@@ -1,6 +1,7 @@
 """`concordance consortium`, `node request`, and `hub move`, `add` and `remove`."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,6 +12,7 @@ from concordance.cli.terminal import say, say_orders, warn
 
 if TYPE_CHECKING:
     from concordance.client.blocking import Client
+    from concordance.client.profile import Profile
     from concordance.provision.authority import Authority, Tell
     from concordance.wire.addresses import Addresses
     from concordance.wire.api import Done
@@ -99,12 +101,13 @@ def renew(
     from concordance.provision.authority import KIT_FILES, Authority
     from concordance.provision.founding import PROFILE
     from concordance.provision.moving import follow_hubs
+    from concordance.wire.api import Status
 
     authority, is_sure = Authority(directory), False
     hubs, profile = authority.book.hubs.keys() & names, profile or directory / PROFILE
     if hubs and profile.exists():  # a hub's certificate names its host, and it may have moved
         with Client.from_profile(profile) as client:
-            is_sure = follow_hubs(authority, client)
+            is_sure = Status in follow_hubs(authority, client)
     for name in names:
         certificate = authority.renew(name, days)
         say(
@@ -143,7 +146,7 @@ def move(
         f"{plan.http_listen} in its hub.toml."
     )
     say(f"Callers should now ask it at {plan.url}. Until they do, they use the other hubs.")
-    say_orders([moved])
+    say_orders(moved)
 
 
 @hub_app.command()
@@ -167,6 +170,7 @@ def add(
     from concordance.provision.authority import Authority
     from concordance.provision.moving import add_hub
     from concordance.provision.plan import parse_hub
+    from concordance.wire.addresses import FILE_NAME
 
     authority, plan = Authority(directory), parse_hub(hub)
 
@@ -176,8 +180,11 @@ def add(
 
     added = _change(authority, sign_in, caller, profile)
     say(f"Copy {authority.kit(plan.name)} to its host, and run `concordance hub run hub.toml`.")
+    if replica and len(replicas := authority.consortium.hubs) == 2:
+        first = authority.kit(replicas[0].name)
+        say(f"Also copy {first / FILE_NAME} into the kit on the host of {first.name}.")
     say(f"Hospitals must be able to dial {plan.link_address}. Callers can ask at {plan.url}.")
-    say_orders([added])
+    say_orders(added)
 
 
 @hub_app.command()
@@ -196,6 +203,10 @@ def remove(
     profile: ProfileOption = None,
 ) -> None:
     """Remove a hub for good. No replica or node links to it again."""
+    from msgspec.structs import replace
+
+    from concordance.client.errors import NotSaved
+    from concordance.errors import ConcordanceError
     from concordance.provision.authority import Authority
     from concordance.provision.moving import may_hold_summaries, remove_hub, require_summaries
     from concordance.provision.revoking import give
@@ -203,12 +214,23 @@ def remove(
     authority = Authority(directory)
 
     def change(client: "Client", tell: "Tell") -> None:
-        if stolen and authority.role(name) == "hub":  # at once, since it could stop any vote
-            give(client, authority.issued(name), None)
+        def shut_out(addresses: "Addresses") -> None:
+            with _as_authority(authority, client.profile, name) as others:
+                named = replace(addresses, replaces=authority.book.number)
+                others.report_theft(authority.admin_token(), named)
+            try:
+                give(client, authority.issued(name), None)
+                tell(addresses)
+            except NotSaved as unsaved:
+                raise ConcordanceError(
+                    f"the hubs in reach have shut {name} out, but that is not saved. Start every "
+                    f"other replica, and run this again. {unsaved}"
+                ) from None
+
         if not (force or stolen):
             require_summaries(authority, client, name)
         may_hold = (force or stolen) and may_hold_summaries(client, name)
-        remove_hub(authority, name, tell, is_stolen=stolen)
+        remove_hub(authority, name, shut_out if stolen else tell, is_stolen=stolen)
         if may_hold:
             warn(
                 f"warning: no replica is level with {name}, so the summaries of its last answers "
@@ -219,7 +241,7 @@ def remove(
     is_shunned = stolen or authority.book.consortium.has_replica(name)
     removed = _change(authority, change, caller, profile, name if is_shunned else "")
     say(f"Stop {name}, and delete {authority.kit(name)} and its copy, which hold the hubs' secret.")
-    say_orders([removed])
+    say_orders(removed)
 
 
 @hub_app.command()
@@ -235,6 +257,7 @@ def rekey(
     from concordance.provision.authority import Authority
     from concordance.provision.founding import SIGNING_KEY
     from concordance.provision.moving import begin_key, end_keys
+    from concordance.wire.addresses import FILE_NAME
 
     authority = Authority(directory)
     if end_old:
@@ -242,9 +265,10 @@ def rekey(
         say(f"The earlier signing keys of {name} have ended.")
     else:
         done = _change(authority, lambda _, tell: begin_key(authority, name, tell), None, profile)
-        say(f"Copy {authority.kit(name) / SIGNING_KEY} over the old one, and restart {name}.")
+        say(f"Copy {SIGNING_KEY} and {FILE_NAME} from {authority.kit(name)} into its host's kit.")
+        say(f"Restart {name}, and wait until it votes.")
         say("Then run this again with --end-old.")
-    say_orders([done])
+    say_orders(done)
 
 
 def _change(
@@ -253,7 +277,7 @@ def _change(
     callers: list[Path] | None,
     profile: Path | None,
     without: str = "",
-) -> "Done":
+) -> list["Done"]:
     """Makes a change to the hubs through the replicas, and then updates the profiles.
 
     The hub that is named by `without` is sent nothing, and so sees no token.
@@ -261,9 +285,11 @@ def _change(
     from msgspec.structs import replace
 
     from concordance.client.blocking import Client
+    from concordance.client.errors import EpochNotReady
     from concordance.client.profile import read_profile
     from concordance.provision.founding import PROFILE
     from concordance.provision.moving import follow_hubs, update_profile
+    from concordance.wire.api import Status
 
     own = [path for path in [authority.directory / PROFILE] if path.exists()]
     paths = [*own, *(callers or ())]
@@ -274,8 +300,12 @@ def _change(
         given = read_profile(profile or next(iter(own), None))
         shunned = [hub.url for hub in authority.book.hubs.values() if hub.name == without]
         urls = [url for url in given.hubs if url not in shunned] or given.hubs
-        with Client(replace(given, hubs=urls)) as client:
-            follow_hubs(authority, client)
+        with ExitStack() as clients:
+            client = clients.enter_context(Client(replace(given, hubs=urls)))
+            outcomes = follow_hubs(authority, client)
+            if EpochNotReady in outcomes and Status not in outcomes:  # they trust no token yet
+                client = clients.enter_context(_as_authority(authority, given, without))
+                follow_hubs(authority, client)
             known = authority.book.number
 
             def tell(addresses: "Addresses") -> None:
@@ -284,4 +314,15 @@ def _change(
             change(client, tell)
         for path in paths:
             update_profile(authority, path)
-    return replies[0]
+    return replies
+
+
+def _as_authority(authority: "Authority", profile: "Profile", without: str) -> "Client":
+    """Nothing can revoke its token, so that goes only to the hubs that the authority lists."""
+    from msgspec.structs import replace
+
+    from concordance.client.blocking import Client
+
+    urls = [hub.url for hub in authority.book.hubs.values() if hub.name != without]
+    token = authority.admin_token()
+    return Client(replace(profile, hubs=urls, token=token, admin_token=token))

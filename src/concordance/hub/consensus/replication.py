@@ -237,8 +237,8 @@ class Replication:
 
     def older_hubs(self, version: int) -> list[str]:
         """The linked hubs that can't read that format of record."""
-        heard = self._last_heard
-        return sorted(peer for peer in heard if heard[peer].reads_format < version)
+        heard, linked = self._last_heard, filter(self._peers.is_connected, self._last_heard)
+        return sorted(peer for peer in linked if heard[peer].reads_format < version)
 
     def peers_have_table(self, *, answering: bool) -> bool:
         """Whether every linked replica, or else answering-only hub, has the saved epoch's table."""
@@ -467,9 +467,11 @@ class Replication:
         def can_tell() -> bool:
             if not restored.entries.isdisjoint(self.archive.entries()) or self._is_level():
                 return True
-            is_level = self._peers.reach_majority and self.has_all_on_disk()
-            members = restored.members if is_level and self._peers.away() else None
-            return members is not None and self.is_attested(restored.settled, members)
+            if not (self._peers.reach_majority and self.has_all_on_disk()):
+                return False
+            members = restored.members
+            is_attested = members is not None and self.is_attested(restored.settled, members)
+            return is_attested or not self._peers.away()
 
         await self.changes.until(can_tell)
         if is_other := is_other_history(self.state, self.archive.entries(), restored.entries):

@@ -11,7 +11,6 @@ import logging
 import secrets
 from collections.abc import Callable, Sequence, Set
 from contextlib import suppress
-from functools import partial
 from itertools import combinations
 from pathlib import Path
 from typing import Protocol
@@ -46,6 +45,7 @@ _AWAY_S = 10.0
 _FORMING_S = 2.0  # it doubles with each view in a row that fails to form
 _SHUNNED_S = 5.0  # a run that was left out for being slow. It doubles each time.
 _LONGEST_S = 60.0
+_LISTENING_S = 5.0  # any other hub or node that runs has dialled by then
 
 
 class Store(Protocol):
@@ -97,13 +97,18 @@ class Viewing:
         stores: Sequence[Store],
         wanted: Callable[[], Witnesses | None],
         written_off: Callable[[], Set[str]],
+        is_kit_current: bool = True,
     ) -> None:
-        """`wanted` gives the witnesses that the newest epoch calls for, or None to keep them."""
+        """`wanted` gives the witnesses that the newest epoch calls for, or None to keep them.
+
+        Without `is_kit_current`, an empty disk may not know of replicas that were added since.
+        """
         self._path = data_dir / views_file.FILE
         self._peers, self._pins, self._stores = peers, pins, stores
         self._wanted, self._written_off = wanted, written_off
         self._on_disk = views_file.read(self._path, peers.replicas)
         self.views = Views(peers.own_name, secrets.token_hex(8), self._on_disk)
+        self._is_listening = not (is_kit_current or peers.names or self._path.exists())
         self._changes = Changes()
         self._quorum: Quorum | None = None
         self._told: _Told | None = None
@@ -125,6 +130,9 @@ class Viewing:
     async def run(self) -> None:
         """Takes part in each view, and proposes others, until cancelled."""
         views = self.views
+        if self._is_listening:
+            await asyncio.sleep(_LISTENING_S)
+            self._is_listening = False
         if self._peers.is_replica and not self._path.exists():  # or a statement would change it
             with suppress(DiskError):
                 await disk.write(views_file.write, self._path, self._on_disk)
@@ -153,7 +161,8 @@ class Viewing:
         def is_over() -> bool:
             setups, wanted = self.views.kept.terms.setups, self._setup()
             is_witnesses = setups[0].replicas == wanted.replicas
-            return setups == (wanted,) or (is_witnesses and bool(self._peers.away()))
+            is_held_up = self._peers.away() if is_witnesses else not self._peers.reach_majority
+            return setups == (wanted,) or bool(is_held_up)
 
         if self._peers.is_replica:
             await self._changes.until(is_over, wait_s)
@@ -172,7 +181,7 @@ class Viewing:
             return "a replica can't remove itself"
         linked = (name for name in peers.linked() if name in replicas and name in self._heard)
         voters = [peers.own_name, *(e for e in linked if self._heard[e].report.is_trusted)]
-        wanted = Setup(tuple(sorted(replicas)), present.witnesses)
+        wanted = Setup(tuple(sorted(replicas)), present.witnesses, present.statement + 1)
         is_second = len(present.replicas) == 1  # writes must then wait for it
         obstacle = not is_second and self._obstacle(views.draft(voters, wanted))
         return f"nothing could be saved after that change ({obstacle})" if obstacle else ""
@@ -195,7 +204,9 @@ class Viewing:
             views.step(keepers, has_copied=all(store.has_copied for store in self._stores))
 
     def _enter(self) -> None:
-        if (quorum := self.views.quorum) != self._quorum and self.views.kept != self._on_disk:
+        self.views.stated = Setup(self._peers.replicas, NOBODY, self._peers.statement)
+        quorum = self.views.quorum
+        if self._is_listening or (quorum != self._quorum and self.views.kept != self._on_disk):
             quorum = quorum._replace(may_vote=False)
         if quorum != self._quorum:
             self._quorum = quorum
@@ -259,8 +270,8 @@ class Viewing:
             return True
         has_restart = any(n in view.members for n, _ in {*draft.runs} - {*view.runs})
         is_first = own == min(draft.members)  # one is enough, and another's epoch may be older
-        is_other_setup = is_first and draft.setups != views.kept.terms.setups
-        return has_restart or draft.members > view.members or is_other_setup
+        is_stale = is_first and (draft.setups != views.kept.terms.setups or views.is_undercut)
+        return has_restart or draft.members > view.members or is_stale
 
     def _best_view(self, slow: set[str]) -> View | None:
         """The largest that could form now, with none of the `slow` if there is a choice."""
@@ -270,7 +281,7 @@ class Viewing:
         linked = [name for name in peers.linked() if name in self._heard and name in replicas]
         runs = {(name, self._heard[name].report.run) for name in (peers.own_name, *linked)}
         is_full = runs == {*views.view.runs} and len(runs) == len(replicas) and not peers.stalled
-        is_best = views.is_open or (views.is_formed and is_full and not slow)
+        is_best = views.is_open or (views.is_formed and is_full and not (slow or views.is_undercut))
         if (is_best and wanted == present) or peers.own_name not in replicas:
             peers.lack_of_view, peers.expect_view = "", False
             return None
@@ -285,14 +296,16 @@ class Viewing:
         def could_join(name: str) -> bool:
             return is_sound(name) or self._heard[name].could_join
 
-        everyone = views.draft([peers.own_name, *linked], present)
-        peers.lack_of_view = "" if views.is_open else self._obstacle(everyone)
-        peers.expect_view = not (views.is_open or views.absentees_needed(everyone))
+        setups = wanted, Setup(wanted.replicas, present.witnesses, wanted.statement)
+        everyone = views.draft([peers.own_name, *linked], setups[-1])
+        is_needless = views.is_open and not views.is_outdated
+        peers.lack_of_view = "" if is_needless else self._obstacle(everyone)
+        peers.expect_view = not (is_needless or views.absentees_needed(everyone))
         for is_fit in (is_sound, could_join) if could_join(peers.own_name) else ():
             fit = sorted(filter(is_fit, linked), key=lambda name: name not in views.view.members)
             for count in range(len(fit), -1, -1):
                 for others in filter(self._reach_each_other, combinations(fit, count)):
-                    drafts = map(partial(views.draft, [peers.own_name, *others]), (wanted, present))
+                    drafts = (views.draft([peers.own_name, *others], each) for each in setups)
                     if draft := next((each for each in drafts if not self._obstacle(each)), None):
                         return draft
         return None
@@ -303,8 +316,9 @@ class Viewing:
 
     def _obstacle(self, view: View) -> str:
         """Why it could not form, in plain words."""
-        away = ", ".join(sorted(replicas_of(view.setups) - view.members))
-        if any(2 * len(view.members & {*e.replicas}) <= len(e.replicas) for e in view.setups):
+        replicas = {*view.setups[-1].replicas}
+        away = ", ".join(sorted(replicas - view.members or replicas_of(view.setups) - replicas))
+        if 2 * len(view.members & replicas) <= len(replicas):
             return f"waiting to hear from {away}"
         if needed := self.views.absentees_needed(view):
             names = ", ".join(sorted(needed))

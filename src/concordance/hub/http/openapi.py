@@ -172,6 +172,9 @@ _OPERATIONS = {
         "delete", "/v1/automatic-suspension", "Stop hubs suspending"),
     "move_hubs": _Operation(
         "put", "/v1/addresses", "Say where the hubs now are", body=Addresses, codes=("conflict",)),
+    "report_theft": _Operation(
+        "post", "/v1/thefts", "Drop a stolen hub at once, on the authority's word", body=Addresses,
+        codes=("conflict",)),
     "resume": _Operation(
         "post", "/v1/resumptions", "Go on without the nodes, on the authority's word",
         body=api.Resumption),

@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.epoch.record import OF_0_7_0, Calibration, EpochRecord
+from concordance.hub import disk
 from concordance.hub.answering.explaining import explain
 from concordance.hub.audit.blocks import DAY_S
 from concordance.hub.calibration.planning import ReadRequest
@@ -36,7 +37,7 @@ from concordance.hub.http.bodies import (
 from concordance.hub.http.inquiries import Inquiries
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.status import status_of
-from concordance.hub.ledger.addresses import moving, unordered
+from concordance.hub.ledger.addresses import moving, stored_as, unordered
 from concordance.hub.ledger.callers.tokens import draw_token
 from concordance.hub.ledger.keeper import Attempt
 from concordance.hub.ledger.standing import Values, key_of, pruning_of
@@ -415,6 +416,16 @@ class Operating:
         if away := [node.name for node in nodes if not node.connected]:
             outcome += f"; not connected, and told when they next reach a hub: {', '.join(away)}"
         return done(caller, outcome, remark)
+
+    async def hear_of_theft(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
+        """POST /v1/thefts: follows a statement at once, since a stolen hub could stop any vote."""
+        hub, addresses = self._hub, await read_body(request, Addresses)
+        if not hub.tokens.is_authority(caller):
+            raise HubRefusal("forbidden", "this needs a token from `concordance token sign`")
+        moving(hub.addresses, hub.orders, addresses)  # for its refusals
+        hub.following.take(stored_as(addresses))
+        await disk.write(hub.addresses.store)
+        return done(caller, f"{hub.config.name} follows the new list of hubs", None)
 
     def _check_replicas(self, addresses: Addresses) -> None:
         """Refuses a change of replicas that would stop writes, or that some process would miss."""

@@ -18,6 +18,7 @@ from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.currency import Currency
+from concordance.hub.ledger.following import Following
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.members.suspending import Suspending
@@ -35,6 +36,7 @@ class Parts:
     config: HubConfig
     credentials: Credentials
     addresses: AddressBook
+    following: Following
     https_certificate: HttpsCertificate
     orders: StandingOrders
     tokens: Tokens

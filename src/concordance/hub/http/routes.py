@@ -53,7 +53,7 @@ _SERVICES_ANSWERS = re.compile(rf"/v1/services/({SERVICE_PATTERN[1:-1]})/answers
 _CONFIRMATION = "/v1/confirmations/{id}"  # only a replica can vouch for what is saved
 _SHEDDING = {each.problem.code: as_problem(each) for each in (overloaded(), too_costly())}
 _TOKEN = "/v1/tokens/{name}"
-_RESUMPTIONS = "/v1/resumptions"
+_RESUMPTIONS, _THEFTS = "/v1/resumptions", "/v1/thefts"
 _QUESTIONS = _ANSWERS, "/v1/reasons"
 _STATUS = "/v1/status"
 _OWN_VIEW = _STATUS, "/metrics", "/openapi.json"
@@ -66,6 +66,7 @@ _SAVING_NOTHING = (
     "/v1/explanations",
     "/v1/stops",
     _RESUMPTIONS,
+    _THEFTS,
 )
 
 
@@ -130,6 +131,7 @@ class Routes:
             route("PUT DELETE", "/v1/members/{name}", "admin", operating.member),
             route("PUT", "/v1/revocations/{serial}", "admin", operating.revoke_certificate),
             route("PUT", "/v1/addresses", "admin", operating.move_hubs),
+            route("POST", _THEFTS, "admin", operating.hear_of_theft),
             route("POST", _RESUMPTIONS, "admin", operating.resume),
             route("GET POST", "/v1/tokens", "admin", operating.tokens),
             route("DELETE", _TOKEN, "admin", operating.revoke_token),

@@ -5,14 +5,11 @@ Each removal is therefore an order of its own, which no later statement replaces
 know of a removal, after a restore or an upgrade, so an addition also ends earlier certificates.
 """
 
-import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
 
-from concordance.hub import disk
 from concordance.hub.ledger.standing import StandingOrders, Values, key_of
 from concordance.hub.refusal import HubRefusal
 from concordance.wire.addresses import AddressBook, Addresses, BadAddresses
@@ -27,11 +24,15 @@ def ordered_addresses(orders: StandingOrders) -> str:
     return orders.of("switch").get(_SWITCH) or ""
 
 
+def stored_as(addresses: Addresses) -> str:
+    """A request's statement, without what only a request has."""
+    return msgspec.json.encode(replace(addresses, replaces=None, added=None)).decode()
+
+
 def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> Values:
     """The order for a statement, or a refusal if it is forged or out of date."""
-    if ordered := ordered_addresses(orders):  # it may have only just arrived
-        book.take(ordered)
-    encoded = msgspec.json.encode(replace(addresses, replaces=None, added=None)).decode()
+    book.follow(ordered_addresses(orders))  # it may have only just arrived
+    encoded = stored_as(addresses)
     try:
         book.verified(encoded)
     except BadAddresses as error:
@@ -49,6 +50,7 @@ def moving(book: AddressBook, orders: StandingOrders, addresses: Addresses) -> V
         raise HubRefusal("conflict", f"{detail}; choose another name")
     before = _ordered(book, orders)
     listed = {*book.hubs, *(place.name for place in (before.hubs if before else ()))}
+    listed |= {each.name for each in book.former}
     removed = listed - names - {each.name for each in addresses.replicas or book.consortium.keys}
     values = {key_of("removed-hub", name): "removed" for name in sorted(removed)}
     if addresses.added and addresses.added[0] in names - book.hubs.keys():
@@ -71,30 +73,7 @@ def _ordered(book: AddressBook, orders: StandingOrders) -> Addresses | None:
 def unordered(book: AddressBook, orders: StandingOrders) -> Values:
     """The order for the book's statement, if the orders have only an older one.
 
-    After a restore the operator copies the newest into the book, but only orders are passed on.
+    So it is after a restore, or a theft. Only the orders reach a backup, or bar a removed name.
     """
     number = ordered.number if (ordered := _ordered(book, orders)) else 0
     return moving(book, orders, book.statement) if book.statement and number < book.number else {}
-
-
-async def follow_addresses(
-    orders: StandingOrders,
-    book: AddressBook,
-    admit: Callable[[list[str]], None],
-    follow: Callable[[], None] = lambda: None,
-) -> None:
-    """Keeps the book in step with the orders, and tells `admit` of the answering-only hubs.
-
-    It calls `follow` at the start, and after each new statement.
-    """
-    followed = -1
-    taken = ""
-    async with asyncio.TaskGroup() as writes:  # which hold up no later order
-        while True:
-            if (ordered := ordered_addresses(orders)) != taken and book.follow(taken := ordered):
-                writes.create_task(disk.write(book.store))
-            if followed != book.number:
-                followed = book.number
-                follow()
-            admit([name for name in book.answering if not orders.of("removed-hub").get(name)])
-            await orders.changes.next()

@@ -50,7 +50,7 @@ _NOT_KEPT = (
 )
 _UNKNOWN_SIGNER = (
     "nodes keep standing orders from a replica or a key that this hub doesn't know. Copy the "
-    "authority's addresses.json into its data_dir and restart it, or run `concordance hub resume`"
+    "authority's addresses.json into its kit and restart it, or run `concordance hub resume`"
 )
 
 

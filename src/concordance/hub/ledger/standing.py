@@ -44,7 +44,7 @@ Kind = (
     | Literal["issuer", "bar", "sampled", "confirmed", "muting", "leaving", "reading-token"]
     | Literal["revoked-token", "revoked-before", "removed-case", "spent-ticket", "joined"]
     | Literal["removed-hub", "written-off", "removed-issuer", "outlived"]
-    | Literal["added-hub", "clearance", "limited-token"]
+    | Literal["added-hub", "clearance", "limited-token", "signed-key"]
 )
 
 

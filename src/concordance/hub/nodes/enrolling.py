@@ -148,6 +148,8 @@ class Enrolling:
         if is_by_hand and not tickets.is_renewable(ticket.valid_from_s, ticket.expires_s):
             raise HubRefusal("forbidden", "it was signed for under a year; ask the operator")
         values[key_of("spent-ticket", spent)] = digest
+        line = f"{ticket.invitation or ticket.serial}/{ticket.valid_from_s}"
+        values[key_of("signed-key", f"{name}/{key:x}")] = line  # so it outlasts this signing key
         if not is_renewal and name not in self._orders.of("member"):  # so it undoes no removal
             values[key_of("member", name)] = "an invitation"
         return values

@@ -14,7 +14,6 @@ from weakref import WeakKeyDictionary
 from concordance.epoch import fence
 from concordance.epoch.record import Membership
 from concordance.epoch.state import Entry, entry_of
-from concordance.hub.ledger.addresses import ordered_addresses
 from concordance.hub.ledger.pins import IN_DOUBT, OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.nodes.catalogues import CatalogueSupply
@@ -131,6 +130,7 @@ class NodeLinks:
         self._former: tuple[SigningKey, ...] = ()
         self._orders = orders
         self.pins = pins
+        self.addresses = ""  # the newest statement, for the nodes. Notify the orders of a change.
         self.marks = ExclusionMarks()
         self._revoked = (0, 0), set[str]()  # for `_revoked_numbers`
         self._endings: dict[str, str] = {}
@@ -185,7 +185,8 @@ class NodeLinks:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
         told, could_ask = None, False
         while True:
-            before, told = told, (self.pins.announcement, self.pins.notes, self.quarantined)
+            before = told
+            told = self.pins.announcement, self.pins.notes, self.quarantined, self.addresses
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
                     link.channel.close(_REVOKED)
@@ -487,7 +488,7 @@ class NodeLinks:
         may_vouch, mark, probe, pages = self.pins.announcement_to(channel.peer.name)
         if pages.wanted_page:
             channel.allow(1, MAX_REMOVALS_BYTES, 0)
-        orders = mark, probe, ordered_addresses(self._orders), *pages[:3]
+        orders = mark, probe, self.addresses, *pages[:3]
         told = Announcement(activation, vouches and may_vouch, fingerprint, *orders)
         told.dropped_pages, told.notes = pages.dropped, self.pins.notes
         told.clearances = tuple(filter(None, self._orders.of("clearance").values()))
@@ -549,12 +550,14 @@ class NodeLinks:
         return False
 
     def _may_be_forged(self, peer: Identity) -> bool:
-        """Whether an ended key signed it, and the hospital had never shown it before that."""
+        """Whether an ended key signed it, and the replicas had no record of it before that."""
         ended = [each for each in self._former if each.is_ended]
         known = self._orders.of("outlived").get(f"{peer.name}/{peer.valid_from_s}")
         if not (ended and peer.by_replica) or known == f"{peer.key:x}/{peer.expires_s}":
             return False
-        return is_signed(*peer.by_replica, ended)
+        line = self._orders.of("signed-key").get(f"{peer.name}/{peer.key:x}")
+        is_recorded = line == f"{peer.invitation}/{peer.valid_from_s}"
+        return not is_recorded and is_signed(*peer.by_replica, ended)
 
     def _is_revoked(self, peer: Identity) -> bool:
         if peer.role != "hub" and (self._is_outdated(peer) or self._may_be_forged(peer)):
