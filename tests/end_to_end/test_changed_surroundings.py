@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from concordance import Client
-from concordance.client.errors import NotFound
+from concordance.client.errors import NotFound, NotSaved
 from concordance.files.settings import read_settings
 from concordance.hub.http.tls import HttpsCertificate
 from concordance.lab.cluster.ports import claim_port
@@ -125,7 +125,7 @@ def test_a_callers_erasure_that_found_nothing_counts_for_its_own_answer(
     concordance("hub", "backup", config, tmp_path / "later.zip")
     lose_the_disk_and_restore(cluster, tmp_path)
     for caller, answer_id in zip((ward, clinic), ids, strict=True):
-        with Client(caller) as client, pytest.raises(NotFound):
+        with Client(caller) as client, pytest.raises(NotSaved if absent_hubs else NotFound):
             client.erase_confirmation(answer_id)
     cluster.stop("hub-0")
     concordance("hub", "restore", config, tmp_path / "later.zip")

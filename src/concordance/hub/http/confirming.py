@@ -35,6 +35,7 @@ from concordance.wire.api import (
 
 log = logging.getLogger(__name__)
 
+_KEPT = "the erasure is kept in case it comes, but repeat it to be sure"
 _REPEAT_WITHIN_MS = 600_000
 _FIRST_PAUSES_S = (0, 0.03, 0.04, 0.05, 0.1)
 _LATER_PAUSES_S = (0.3, 0.5, 1)  # a summary may come by way of another replica
@@ -105,11 +106,14 @@ class Confirming:
                 if not sample.has(answer_id):  # so that no retry takes a mistyped id for erased
                     await self._store.erase_if_asked_by(answer_id, caller.name, is_admin=True)
                 return ""
-            is_unknown = refusal.problem.code == "not_found" and time_of_answer(answer_id)
-            if method == "DELETE" and is_unknown and not await self._erase_early(answer_id, caller):
-                detail = f"{refusal}. Erasing it from a later backup needs an admin token"
-                raise HubRefusal("not_found", detail) from refusal
-            raise
+            code, detail = refusal.problem.code, refusal.problem.detail
+            is_unknown = code == "not_found" or detail.startswith(LACKS_RECORD)
+            if not (method == "DELETE" and is_unknown and time_of_answer(answer_id)):
+                raise
+            if await self._erase_early(answer_id, caller):
+                raise HubRefusal(code, detail.replace(UNCHANGED, _KEPT)) from refusal
+            detail += ". Erasing it from a later backup needs an admin token"
+            raise HubRefusal(code, detail) from refusal
 
     async def _erase_early(self, answer_id: str, caller: TokenEntry) -> bool:
         """In case a later backup brings the answer. Says whether the erasure is kept."""
