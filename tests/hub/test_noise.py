@@ -244,3 +244,14 @@ def test_the_saved_sample_still_opens():
     calibration = decode_calibration(path.read_bytes())
     assert calibration.noises == (("b", 3),)
     assert list(calibration.cutoff[0].answer_levels) == [10, 13]
+
+
+@pytest.mark.parametrize(("level", "is_caught"), [(30, True), (68, False)])
+def test_p1_an_answer_that_leaves_a_full_reply_is_lost_unless_it_nearly_tied(level, is_caught):
+    others = [(at, 70) for at in range(1, 256)]
+    recorded, reply = reply_of([(0, level), *others]), reply_of([*others, (256, 70)])
+    probe = ScoredQuestion(CalibrationQuestion("case", (), 0), (recorded,))
+    watch = NoiseWatch(5, was_scored_twice=True)
+    for _ in range(5):
+        watch.note(reply, recorded, probe, False)
+    assert watch.has_changed == is_caught

@@ -179,3 +179,19 @@ def test_p1_a_revert_to_scores_from_the_last_release_asks_every_case(
         assert await verdict(scene) == (DRIFTED if has_changed else None)
 
     asyncio.run(run())
+
+
+def test_p1_an_old_process_that_wakes_repeats_no_case_for_its_standby(tmp_path):
+    async def run():
+        (scene := Scene(tmp_path, 0)).start_hub()
+        old = scene.bench.links.by_name["a"].process
+        await scene.serve(scene.calibration())
+        assert await verdict(scene) is None
+        restart(scene, is_broken=False, process=b"standby")
+        await until(lambda: scene.node.asked)
+        restart(scene, is_broken=False, process=old)
+        assert await verdict(scene) is None
+        restart(scene, is_broken=True, process=b"standby")
+        assert await verdict(scene) == DRIFTED
+
+    asyncio.run(run())

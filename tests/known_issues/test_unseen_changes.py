@@ -4,7 +4,7 @@ import asyncio
 
 from concordance.hub.nodes.noise import NoiseWatch
 from tests.hub.benches import until
-from tests.hub.test_catches import Scene
+from tests.hub.test_catches import Scene, verdict_on_a_restart
 from tests.hub.test_noise import Noisy, is_flagged
 from tests.known_issues.showing import known, the_fault
 
@@ -42,3 +42,16 @@ def test_no_unchanged_node_with_an_outlier_in_every_100_calls_is_flagged():
     )
     with the_fault():
         assert not has_false_alarm
+
+
+@known("a case that a new process fails three times is never asked again")
+def test_a_restarted_plug_in_that_fails_its_changed_cases_at_first_does_not_count(tmp_path):
+    scene, failures = Scene(tmp_path, 0), ["failed"] * 3
+
+    def support(asked):
+        scene.is_broken = True
+        return failures.pop() if failures and "rare" in asked.text else scene.reply(asked.text)
+
+    verdict = asyncio.run(verdict_on_a_restart(scene, scene.calibration(), support))
+    with the_fault():
+        assert verdict is not None

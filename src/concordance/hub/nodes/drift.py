@@ -39,7 +39,7 @@ from concordance.hub.nodes.links import CHECKING, PROVING, SILENT, UNCHECKED, Li
 from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.passes import NOBODY, Passed, newest, rows_of
-from concordance.hub.nodes.replays import PROBES, Replayed, is_recorded
+from concordance.hub.nodes.replays import PROBES, Replayed, Sweep, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.reading.identifiers import identifiers_in
 from concordance.wire.bucket import Bucket
@@ -427,6 +427,8 @@ class DriftCheck:
         is_suspect = has_passed and bool(self._against(subject, seat, with_row=False))
         if is_suspect or (link.runs_plugin and self._owes_every_case(subject, seat, link)):
             subject.begin_sweep(seat, process, self._random, self.own_share)
+        if standing.sweep.process != process:  # no other process can repeat cases for that one
+            standing.sweep = Sweep()
         sweep = standing.sweep
         for _ in range(_MOST_ROUNDS + len(sweep.left)):
             await errands.turn()
@@ -443,6 +445,8 @@ class DriftCheck:
                 if not probes and any(is_recorded(each, seat) for each in subject.questions):
                     return UNCHECKABLE
                 given = await self._round(subject, seat, link, probes)
+                if self._links.by_name.get(name) is not link:  # another may have replied
+                    return UNCHECKED
             has_more = bool(probes) and self._is_untried(subject, link)
             must_go_on = has_more and self.cleared.get(name) != process
             is_in_doubt = must_go_on or (has_more and not has_passed and time.monotonic() < until_s)

@@ -26,7 +26,7 @@ import numpy as np
 from concordance.epoch.labelled_sample import levels_for_answers
 from concordance.epoch.record import ScoredQuestion
 from concordance.hub.nodes.repeats import Lean, paired_levels
-from concordance.merge.levels import FULL_REACH, UNNAMED
+from concordance.merge.levels import FULL_REACH, UNNAMED, entries
 from concordance.merge.ramps import Ramp, Steps
 from concordance.merge.votes import votes
 
@@ -135,7 +135,10 @@ class NoiseWatch:
         if probe.replies:  # one that is known only by its answer would dilute the window
             self._latest.append(_Replay(min(max(fall, -_LARGE), _LARGE), is_hard))
             self._squares.appendleft(square)
-        if self.was_scored_twice and probe.replies and move.fall > far_for(self.noise):
+        # An answer that a full reply leaves out has no vote, though it seems to fall less far.
+        is_unnamed = probe.asked.answer not in dict(entries(reply))
+        most = _LARGE * self.noise if is_unnamed else far_for(self.noise)
+        if self.was_scored_twice and probe.replies and move.fall > most:
             self.doubted[probe] += 1
         elif self.doubted:
             del self.doubted[probe]
