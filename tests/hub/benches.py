@@ -1,6 +1,7 @@
 """A hub's real links and fan-out, joined to nodes that a test plays by hand."""
 
 import asyncio
+import itertools
 import time
 from types import SimpleNamespace
 
@@ -80,6 +81,12 @@ class PlayedNode:
     send = send_now
 
 
+def counting_from_one(fanout):
+    """So that a test can name its questions by their ids."""
+    fanout._ids = itertools.count(1)
+    return fanout
+
+
 def make_bench(folder, has_heard=NAMES):
     """Those in `has_heard` have shown their removals on an earlier link."""
     consortium, keys = make_consortium(1)
@@ -104,7 +111,7 @@ def make_bench(folder, has_heard=NAMES):
         links=links,
         orders=orders,
         pins=pins,
-        fanout=Fanout(links, NoPump()),
+        fanout=counting_from_one(Fanout(links, NoPump())),
         connect=connect,
         consortium=consortium,
         keys=keys,

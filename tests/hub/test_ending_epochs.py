@@ -125,12 +125,9 @@ async def test_p6_questions_that_are_asked_again_after_every_refusal_are_covered
 
 @scenario
 async def test_a_change_of_epoch_refuses_nothing_while_the_budget_is_in_use(bench):
-    ids = []
-
     def support(asked):
         bench.epoch = make_epoch(2)
-        ids.append(asked.id)
-        return "failed" if asked.id == ids[0] else b""
+        return "failed" if asked.id == 1 else b""
 
     for at, name in enumerate("abc"):  # the first decline already settles it
         node, later = bench.connect(name, support), asyncio.get_running_loop().call_later
