@@ -1,4 +1,4 @@
-"""Running a hub or a node as a long-lived process."""
+"""Running a long-lived process, such as a hub or a node."""
 
 import asyncio
 import fcntl
@@ -9,10 +9,12 @@ import os
 import resource
 import signal
 import socket
+import traceback
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import cache
+from typing import Any
 
 import uvloop
 
@@ -21,9 +23,35 @@ LOG_FORMAT = "CONCORDANCE_LOG_FORMAT"  # in the environment, so that child proce
 # several times while it waits.
 _OBJECTS_PER_COLLECTION = 20_000
 _DESCRIPTORS_READY = 1 << 14  # at 8 bytes each
+# The loggers whose words are known to be safe. An exporter sees only spans, which hold no text.
+_DISCREET = ("concordance.", "opentelemetry.exporter.")
 
 
-class _JsonLines(logging.Formatter):
+class _Discreet(logging.Formatter):
+    """A library's message or an error's words may quote a request, so only their places show."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        shown = logging.makeLogRecord(vars(record) | {"exc_text": None})
+        if not record.name.startswith(_DISCREET):
+            shown.msg = f"{record.name} logged this at {record.filename}:{record.lineno}"
+            shown.args = ()
+        return super().format(shown)
+
+    def formatException(self, details: Any) -> str:
+        lines, error, seen = list[str](), details[1], set[int]()
+        while error is not None and id(error) not in seen:
+            seen.add(id(error))
+            kind = type(error).__name__
+            if type(error) is OSError and isinstance(error.errno, int):
+                kind += f": {os.strerror(error.errno)}"
+            frames = "".join(traceback.format_tb(error.__traceback__))
+            lines.append(f"Traceback (most recent call last):\n{frames}{kind}")
+            is_group = isinstance(error, BaseExceptionGroup)
+            error = error.exceptions[0] if is_group else error.__cause__ or error.__context__
+        return "\nThat led to:\n".join(reversed(lines))
+
+
+class _JsonLines(_Discreet):
     def format(self, record: logging.LogRecord) -> str:
         time = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
         message = super().format(record)  # with any traceback
@@ -33,9 +61,10 @@ class _JsonLines(logging.Formatter):
 def start_logging() -> None:
     """Sends the log to stderr, with the time and level on each line."""
     handler, layout = logging.StreamHandler(), "%(asctime)s %(levelname)s %(message)s"
-    if os.environ.get(LOG_FORMAT) == "json":
-        handler.setFormatter(_JsonLines())
-    logging.basicConfig(level=logging.INFO, format=layout, handlers=[handler])
+    is_json = os.environ.get(LOG_FORMAT) == "json"
+    handler.setFormatter(_JsonLines() if is_json else _Discreet(layout))
+    logging.basicConfig(level=logging.WARNING, handlers=[handler])
+    logging.getLogger("concordance").setLevel(logging.INFO)
 
 
 def raise_descriptor_limit() -> None:

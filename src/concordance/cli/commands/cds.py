@@ -70,6 +70,7 @@ def serve(
     from concordance.cds.service import make_app
     from concordance.client.asynchronous import AsyncClient
     from concordance.files.streams import read_text
+    from concordance.wire.service import start_logging
     from concordance.wire.spans import start_tracing
 
     if (ehr != "") + behind_gateway + sign_on != 1:
@@ -90,6 +91,7 @@ def serve(
         served = make_app(client, origin or (), wait, days, sign_on, trusted, pem, accept_unproven)
     except (ssl.SSLError, TypeError):
         raise ConcordanceError(f"{authority} is no certificate in PEM") from None
+    start_logging()
     start_tracing("concordance-cds", spans_to)
     web.run_app(served, host=host, port=port, ssl_context=tls, print=None)
 
@@ -116,7 +118,7 @@ def cases(charts: Path, days: DaysOption = 30) -> None:
     if made:
         warn(f"calibrate on them with `--service {service}`")
     if left_out:
-        warn(f"findings left out, as later than their chart, personal or unclear: {left_out:,}")
+        warn(f"findings left out, as personal or unclear: {left_out:,}")
 
 
 def _trusted(name: str, keys_url: str, url: str, pem: str | None, used: Path | None) -> "Ehr":

@@ -15,11 +15,13 @@ def mcp(
     import asyncio
 
     from concordance.client.asynchronous import AsyncClient
+    from concordance.wire.service import start_logging
     from concordance.wire.spans import start_tracing
 
     try:
         from concordance.agent_tools import serve
     except ModuleNotFoundError as error:
         raise ConcordanceError(f"this command needs the `mcp` extra: {error}") from None
+    start_logging()
     start_tracing("concordance-mcp", spans_to)
     asyncio.run(serve(AsyncClient.from_profile(profile, service), accept_unproven=accept_unproven))
