@@ -252,6 +252,10 @@ def test_only_an_ordinary_question_that_gets_no_turn_is_put_down_to_load(path, l
     [
         (TokenEntry("ward", "ask", ""), "/metrics", "ward"),
         (TokenEntry("admin", "admin", ""), "/v1/answers", "admin"),
+        (TokenEntry("north/ann", "ask", ""), "/v1/answers", "north/"),
+        (TokenEntry("north/bob", "ask", ""), "/v1/status", "north/"),
+        (TokenEntry("north/ann", "ask", ""), "/v1/services/drugs/answers", "north/ in drugs"),
+        (TokenEntry("north/ann", "ask", ""), "/v1/services/made-up/answers", "north/"),
         (TokenEntry("admin", "admin", ""), "/v1/services/drugs/answers", "admin in drugs"),
         (TokenEntry("ward", "ask", ""), "/v1/services/made-up/answers", "ward"),
         (TokenEntry("admin", "admin", ""), "/v1/tokens", None),

@@ -149,9 +149,10 @@ class Routes:
             return None
         if (token := self._hub.tokens.peek(shown)) is None:
             return address
+        account = account_of(token.name)  # an issuer's people share one line
         if (service := _service_asked(head)) is None:
-            return None if token.role == "admin" else token.name
-        return holder_of(token.name, service) if service in self._hub.epochs.served else token.name
+            return None if token.role == "admin" else account
+        return holder_of(account, service) if service in self._hub.epochs.served else account
 
     def shed(self, head: Head, caller: Caller) -> Response:
         """An ordinary question is costly only to a hub that struggles, so it gets `overloaded`."""
