@@ -18,7 +18,7 @@ from collections.abc import (
 from contextlib import aclosing, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
-from typing import TYPE_CHECKING, Literal, Self, TypedDict, TypeVar, Unpack, cast, overload
+from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, TypeVar, Unpack, cast, overload
 from urllib.parse import urlencode
 
 import msgspec
@@ -234,7 +234,7 @@ class AsyncClient:
         service: str | None = None,
     ) -> api.Reasons:
         """Which of the question's findings speak for and against each condition of its set."""
-        listed = candidates if candidates is None or isinstance(candidates, str) else [*candidates]
+        listed = reusable(candidates)
         findings = _with_packet(findings, phenopacket)
         body = _asking(question, findings) | {"candidates": listed, "on_behalf_of": on_behalf_of}
         path = self._in(service, "/v1/reasons")
@@ -252,7 +252,8 @@ class AsyncClient:
         The result's `reordered(answer)` is the same set, in the light of that.
         """
         conditions = [each.text for each in answer.answers[: api.MAX_CANDIDATES]]
-        body = _encode({"conditions": conditions, "reading": answer.reading, "learned": [*learned]})
+        learned = _checked(learned)
+        body = _encode({"conditions": conditions, "reading": answer.reading, "learned": learned})
         path = self._in(answer.service, "/v1/checks")
         request = Request("POST", path, self._token_or(token), body, reply=api.Checks)
         return decode(await self._hubs.any(request), api.Checks)
@@ -270,9 +271,12 @@ class AsyncClient:
         A question is a text, or a text and its candidates.
         """
 
-        def ask(named: tuple[Question, str]) -> Awaitable[api.AnswerOrLeads]:
-            question, id = named
-            text, listed = (question, None) if isinstance(question, str) else question
+        def prepared(question: Question) -> tuple[str, Candidates | None, str]:
+            text, listed = question if isinstance(question, tuple | list) else (question, None)
+            return text, reusable(listed), new_question_id()
+
+        def ask(question: tuple[str, Candidates | None, str]) -> Awaitable[api.AnswerOrLeads]:
+            text, listed, id = question
             return self.ask(
                 text,
                 listed,
@@ -284,11 +288,13 @@ class AsyncClient:
 
         if isinstance(questions, str):
             raise TypeError("questions must be a list, not one string")
-        epoch = await self.summary(service=service)
+        try:
+            epoch = await self.summary(service=service)
+        except (Overloaded, RateLimited):  # it only sets the pace, and the questions wait these out
+            epoch = None
         deadline_ms = epoch.deadline_ms if epoch else api.DEFAULT_DEADLINE_MS
         window = InFlightLimit(deadline_ms, is_modest=True)
-        named = ((each, new_question_id()) for each in questions)
-        async with aclosing(in_order(ask, named, window)) as results:
+        async with aclosing(in_order(ask, map(prepared, questions), window)) as results:
             async for question, result in results:
                 while isinstance(result, api.AnswerOrLeads) and result.epoch < self.highest_epoch:
                     result = await result_of(ask, question, window)
@@ -350,9 +356,12 @@ class AsyncClient:
         """
         token = self._token_or(token)
         findings = _with_packet(findings, phenopacket)
-        question = as_question(findings, question) if findings else question
+        with _as_bad_input():
+            question, answer = _text(question), _text(answer)
+            question = as_question(findings, question) if findings else question
+            given = api.ConfirmationRequest(answer_id, question, answer)
         try:
-            return await self._confirm(api.ConfirmationRequest(answer_id, question, answer), token)
+            return await self._confirm(given, token)
         except Refusal as refusal:
             if api.OTHER_QUESTION not in refusal.problem.detail or api.tidied(question) == question:
                 raise
@@ -860,25 +869,61 @@ def _segment(name: str) -> str:
     return name
 
 
-def _encode(body: object) -> bytes:
+def reusable(candidates: Candidates | None) -> Candidates | None:
+    """An iterator would be empty when a question is asked again."""
+    return candidates if candidates is None or isinstance(candidates, str) else list(candidates)
+
+
+@contextmanager
+def _as_bad_input() -> Iterator[None]:
     try:
-        return msgspec.json.encode(body)
+        yield
     except UnicodeEncodeError:
-        fault = "holds text that is not valid Unicode"
+        fault = "the request holds text that is not valid Unicode"
     except RecursionError:
-        fault = "is nested too deeply"
-    raise own_refusal("invalid_request", f"the request {fault}")
+        fault = "the request is nested too deeply"
+    except (ValueError, TypeError) as error:
+        fault = str(error)
+    else:
+        return
+    raise own_refusal("invalid_request", fault)
+
+
+def _plain(value: Any) -> object:
+    """NumPy's numbers and strings as Python's."""
+    if not hasattr(value, "item"):
+        raise TypeError(f"a request can't hold a {type(value).__name__}")
+    return value.item()
+
+
+def _encode(body: object) -> bytes:
+    with _as_bad_input():
+        return msgspec.json.encode(body, enc_hook=_plain)
+
+
+def _text(given: object) -> str:
+    if not isinstance(given, str):
+        raise own_refusal("invalid_request", f"text is needed in place of a {type(given).__name__}")
+    return given
+
+
+def _checked(findings: Iterable[api.Finding]) -> list[api.Finding]:
+    """JSON would turn a missing number, NaN, into no value, and so into a present finding."""
+    with _as_bad_input():
+        plain = msgspec.to_builtins(list(findings), enc_hook=_plain)
+        if checked := msgspec.convert(plain, list[api.Finding]):
+            as_question(checked)
+        return checked
 
 
 def _with_packet(findings: Sequence[api.Finding], packet: Packet | None) -> Sequence[api.Finding]:
-    try:
-        return with_packet(findings, msgspec.convert(packet, Phenopacket | None)) or ()
-    except ValueError as error:
-        raise own_refusal("invalid_request", str(error)) from None
+    with _as_bad_input():
+        whole = with_packet(findings, msgspec.convert(packet, Phenopacket | None))
+    return _checked(whole) if whole else ()
 
 
 def _asking(question: str, findings: Sequence[api.Finding]) -> dict[str, object]:
-    """Findings go as data, so that a hub of 0.6.0 refuses them, and never reads them as text."""
+    question = _text(question)
     if not (findings := findings or findings_given(question)):
         return {"question": question}
     beside = text_beside(question)

@@ -18,6 +18,7 @@ from concordance.client.asynchronous import (
     InEpoch,
     Packet,
     Question,
+    reusable,
 )
 from concordance.client.errors import Unreachable
 from concordance.client.loop import ForkSafeLoop
@@ -46,6 +47,7 @@ class _LoopThread:
 
     def __init__(self) -> None:
         self._process = os.getpid()
+        self.has_stopped = False
         self._stopping = asyncio.Event()
         started: Future[asyncio.AbstractEventLoop] = Future()
         self._thread = threading.Thread(
@@ -66,10 +68,14 @@ class _LoopThread:
         if self._process != os.getpid():
             work.close()
             raise ConcordanceError("this Client was in use before a fork: make a new one")
+        if threading.current_thread() is self._thread:
+            work.close()
+            raise ConcordanceError("a finalizer can't use the Client, as it would wait for itself")
         return asyncio.run_coroutine_threadsafe(work, self._loop)
 
     def stop(self) -> None:
-        if self._process == os.getpid():
+        if self._process == os.getpid() and not self.has_stopped:
+            self.has_stopped = True
             self._loop.call_soon_threadsafe(self._stopping.set)
             if threading.current_thread() is not self._thread:
                 self._thread.join(_STOP_WAIT_S)
@@ -85,19 +91,15 @@ def _blocking(
     return call
 
 
-def _reusable(candidates: Candidates | None) -> Candidates | None:
-    return candidates if candidates is None or isinstance(candidates, str) else list(candidates)
-
-
 class Client:
     """Has `AsyncClient`'s methods. Threads may share one, and closing it is optional."""
 
     def __init__(self, profile: Profile) -> None:
         self.profile = profile
         self._client = AsyncClient(profile)
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # a finalizer may close the client, in the midst of a call
         # Started on first use, so that a server may make its client before it forks.
-        self._running: tuple[_LoopThread, Callable[[], object]] | None = None
+        self._running: tuple[_LoopThread, weakref.finalize[[], Client]] | None = None
 
     @classmethod
     def from_profile(
@@ -117,9 +119,10 @@ class Client:
     def close(self) -> None:
         """Closes the connections, so calls in progress raise `Unreachable`. Later ones work."""
         with self._lock:
-            if self._running:
-                (_, stop), self._running = self._running, None
-                stop()
+            running, self._running = self._running, None
+        if running:
+            running[1].detach()
+            running[0].stop()
 
     def __enter__(self) -> Self:
         return self
@@ -133,10 +136,10 @@ class Client:
         meanwhile: Callable[[Future[Result]], None] | None = None,
     ) -> Result:
         with self._lock:
-            if self._running is None:
+            if (running := self._running) is None or running[0].has_stopped:  # as it does at exit
                 thread = _LoopThread()
-                self._running = thread, weakref.finalize(self, thread.stop)
-            future = self._running[0].submit(work)
+                running = self._running = thread, weakref.finalize(self, thread.stop)
+            future = running[0].submit(work)
         try:
             if meanwhile:
                 meanwhile(future)
@@ -188,7 +191,7 @@ class Client:
             functools.partial(
                 self._client.ask,
                 question,
-                _reusable(candidates),
+                reusable(candidates),
                 findings=findings,
                 phenopacket=phenopacket,
                 min_epoch=min_epoch,
@@ -215,7 +218,7 @@ class Client:
         service: str | None = None,
     ) -> Reasons:
         """See `AsyncClient.reasons`."""
-        listed = _reusable(candidates)
+        listed = reusable(candidates)
         return self._in_newest_epoch(
             lambda: self._client.reasons(
                 question,
@@ -252,16 +255,14 @@ class Client:
         async def following() -> bulk.Result | None:
             return await anext(results, None)
 
+        # If the reader leaves, the loop closes `results` by itself. Waiting for that here could
+        # hang, since the garbage collector ends a generator on any thread, even the loop's own.
         result, running = self._run(following()), self._running
-        try:
-            while result is not None:
-                yield result
-                if self._running is not running:
-                    raise Unreachable("the client has closed")
-                result = self._run(following())
-        except GeneratorExit:
-            if self._running is running:
-                self._run(results.aclose())
+        while result is not None:
+            yield result
+            if self._running is not running:
+                raise Unreachable("the client has closed")
+            result = self._run(following())
 
     def calibrate(
         self,

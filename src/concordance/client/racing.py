@@ -13,11 +13,13 @@ from concordance.client.errors import (
     EpochNotReady,
     NotSent,
     Overloaded,
+    RateLimited,
     Refusal,
     Unreachable,
     refusal_for,
 )
 from concordance.client.liveness import WatchedHub
+from concordance.client.pacing import KEEP_ALIVE_S
 from concordance.client.transport import Request, body_of
 from concordance.wire.api import LACKS_RECORD, UNCHANGED
 
@@ -38,6 +40,7 @@ _LOCAL_CODES = (
 )
 # With another hub's refusal in hand, a silent hub is not worth a long wait.
 _SILENCE_AFTER_REFUSAL_S = 1.0
+_COPY_AFTER_S = KEEP_ALIVE_S + 1.0  # by then, no idle connection from before a loss is left
 # One address may be a load balancer, which finds another hub. Each refusal takes a hub about 2 s.
 _TRIES_FOR_A_RECORD = 5
 
@@ -47,6 +50,8 @@ class Race:
 
     The next hub is tried when those tried have failed or are silent, and every `hedge_after_s`
     besides: a connection can be lost without a word while its hub answers probes on another.
+    With no hub left to try, one that has yet to reply is sent a copy, at intervals that double.
+    Only a request that `is_long` gets none, since it must not run twice.
 
     A refusal that depends on the hub stands only once every hub has been tried, or `most_unready`
     of them lack the epoch. But with `spares_full`, one hub's `overloaded` is not passed on to
@@ -74,21 +79,30 @@ class Race:
         self._most_unready = most_unready
         self._spares_full = spares_full
         self._running: dict[WatchedHub, asyncio.Task[_Outcome]] = {}
+        self._copy: tuple[WatchedHub, asyncio.Task[_Outcome]] | None = None
+        self._copies = 0
+        self._copied: set[WatchedHub] = set()
         self._failures: dict[WatchedHub, Failure] = {}
         self._wake = asyncio.Event()
 
     async def run(self, limit_s: float) -> tuple[WatchedHub, bytes]:
         """The first hub to reply, and its body. Raises the most telling failure if none does."""
-        end_s, hedge_s = self._started_s + limit_s, math.inf
+        end_s, hedge_s, copy_s = self._started_s + limit_s, math.inf, math.inf
         try:
             while (now_s := time.monotonic()) < end_s:
                 while self._untried and (now_s >= hedge_s or self._all_silent()):
                     hub = self._untried.pop(0)
                     self._running[hub] = asyncio.create_task(self._attempt(hub))
                     hedge_s = now_s + self._hedge_after_s
+                    copy_s = math.inf if self._request.is_long else now_s + _COPY_AFTER_S
                 wait_s = hedge_s - now_s if self._untried else self._patience_s()
                 if wait_s <= 0:
                     raise self._give_up()
+                if not self._untried:
+                    if now_s >= copy_s:
+                        self._send_copy()
+                        copy_s = now_s + _COPY_AFTER_S * 2**self._copies
+                    wait_s = min(wait_s, copy_s - now_s)
                 await self._wait(min(wait_s, end_s - now_s))
                 if won := self._collect():
                     return won
@@ -96,11 +110,31 @@ class Race:
         finally:
             for attempt in self._running.values():
                 attempt.cancel()
+            if self._copy:
+                self._copy[1].cancel()
 
     def doubts(self) -> list[str]:
         """The URLs of the hubs that were tried, and may have acted."""
         failed = [hub for hub, failure in self._failures.items() if _may_have_acted(failure)]
-        return [hub.url for hub in (*failed, *self._running)]
+        return [hub.url for hub in (*failed, *self._running, *self._copied)]
+
+    def _send_copy(self) -> None:
+        """The first try goes on, as it may only be slow. One copy at most is out beside it."""
+        if self._copy:
+            self._copy[1].cancel()
+        hubs = [hub for hub in self._running if not hub.silent] or list(self._running)
+        hub = hubs[self._copies % len(hubs)]
+        self._copy = hub, asyncio.create_task(self._attempt(hub))
+        self._copies += 1
+        self._copied.add(hub)
+
+    def _take_copy(self) -> None:
+        """Its reply stands for the first try's, unless it is a refusal for load."""
+        if self._copy and self._copy[1].done():
+            (hub, copy), self._copy = self._copy, None
+            has_replied = not isinstance(copy.result(), Unreachable | Overloaded | RateLimited)
+            if has_replied and hub in self._running and self._running[hub].cancel():
+                self._running[hub] = copy
 
     def _all_silent(self) -> bool:
         return all(hub.silent for hub in self._running)
@@ -123,6 +157,7 @@ class Race:
         self._wake.clear()
 
     def _collect(self) -> tuple[WatchedHub, bytes] | None:
+        self._take_copy()
         for hub in [hub for hub, attempt in self._running.items() if attempt.done()]:
             outcome = self._running.pop(hub).result()
             if isinstance(outcome, tuple):
