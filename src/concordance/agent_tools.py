@@ -20,6 +20,7 @@ from concordance.reading.findings import Finding
 from concordance.version import __version__
 from concordance.wire import spans
 from concordance.wire.api import Answer, AnswerOrLeads, Leads
+from concordance.wire.promises import as_promised
 
 _Result = dict[str, Any]
 
@@ -151,8 +152,8 @@ def promise_of(found: AnswerOrLeads) -> str:
     if isinstance(found, Leads):
         return f"None. These are only leads, and rule nothing out: {found.unproven}."
     sentences = [
-        f"Sets such as `answers` hold the right answer on at least {found.coverage * 100:g}% of "
-        "questions like the calibration's, if it is among the candidates or in the catalogue.",
+        f"Sets such as `answers` hold the right answer on at least {as_promised(found.coverage)} "
+        "of questions like the calibration's, if it is among the candidates or in the catalogue.",
         "That is no chance for this patient or for one condition. The order carries no guarantee.",
     ]
     return " ".join(sentences + [words for applies, words in _remarks(found) if applies])

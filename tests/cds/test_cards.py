@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import sys
+import threading
 import urllib.error
 import urllib.request
 from contextlib import suppress
@@ -15,6 +16,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from yarl import URL
 
 from concordance import AsyncClient, Client, ConcordanceError
+from concordance.cds import cards as cards_module
 from concordance.cds.cards import card_for, cards_for
 from concordance.cds.cases import cases_in
 from concordance.cds.charts import worded
@@ -109,7 +111,8 @@ def test_a_card_claims_the_guarantee_only_for_charts_that_are_read_as_the_cases_
     make_cluster, tmp_path
 ):
     def prefetch(case):
-        return {"patient": None, "findings": {"entry": [observation(complaints_in(case))]}}
+        findings = {"entry": [observation(complaints_in(case))]}
+        return {"patient": {"resourceType": "Patient"}, "findings": findings}
 
     def shown(**settings):
         async def run():
@@ -150,7 +153,7 @@ def test_a_card_claims_the_guarantee_only_for_charts_that_are_read_as_the_cases_
 
 def test_cases_are_made_of_the_charts_that_the_service_would_ask_about():
     def line(findings, **fields):
-        prefetch = {"patient": None, "findings": findings}
+        prefetch = {"patient": {"resourceType": "Patient"}, "findings": findings}
         return json.dumps({"prefetch": prefetch, "time": ago(0), "answer": "flu"} | fields)
 
     fever = line(bundle_of({}))
@@ -277,14 +280,18 @@ def test_what_the_prefetch_lacks_is_fetched_and_412_means_that_it_could_not_be()
             return await ehr.post("/cds-services/differential", json=hook)
 
         async with fhir_server(seen := []) as own:
-            for more in ({}, {"prefetch": None}, {"prefetch": {"findings": bundle_of({})}}):
+            partial = {"findings": bundle_of({})}
+            for more in (
+                {},
+                *({"prefetch": e} for e in (None, partial, partial | {"patient": None})),
+            ):
                 [card] = (await (await call(**more)).json())["cards"]
                 assert card["extension"]["concordance.question"].endswith("man. fever.")
             assert (await call(token="other")).status == 412
             seen.clear()
-            assert await (await call(prefetch={"patient": None, "findings": None})).json() == {
-                "cards": []
-            }
+            assert await (
+                await call(prefetch={"patient": {"id": "p1"}, "findings": None})
+            ).json() == {"cards": []}
             for patient in ("..", "p1,p2", "p1&patient=p2", "../Group/1"):
                 assert (await call(patient)).status == 412
             assert not seen
@@ -409,3 +416,59 @@ def test_a_browser_may_call_only_from_the_origins_named(origins, allowed):
             )
 
     with_service(test, origins=origins)
+
+
+def test_nothing_is_asked_if_the_ehr_fails_to_give_the_patient():
+    async def test(ehr, cards, hubs):
+        async with fhir_server([]) as refusing:
+            hook = {"fhirServer": str(refusing.make_url("/")), "context": {"patientId": "p1"}}
+            [card] = await cards(bundle_of({"code": concept(text="Adaeze fell")}), **hook)
+        assert "could not read" in card["summary"] and not any(hub.calls for hub in hubs)
+
+    with_service(test)
+
+
+def test_only_a_practitioners_id_reaches_the_hubs():
+    named = ["Practitioner/7", "PractitionerRole/7", "https://ehr.test/Practitioner/7"]
+
+    async def test(ehr, cards, hubs):
+        for user in (*named, "Patient/p1", "RelatedPerson/r1", "p1", "Practitioner/7/Patient/p1"):
+            await cards(bundle_of({}), context={"userId": user, "patientId": "p1"})
+        sent = [call.get("on_behalf_of") for hub in hubs for call in hub.calls]
+        assert set(sent) == {*named, None}
+
+    with_service(test)
+
+
+def test_a_card_never_claims_more_than_the_answer():
+    claims = {0.95: "95", 1 - 0.07: "93", 0.975: "97.5", 0.995: "99.5", 0.9999999: "99.9999"}
+
+    async def test(ehr, cards, hubs):
+        for coverage, claim in claims.items():
+            for hub in hubs:
+                hub.reply.coverage = coverage
+            assert f"at least {claim}% of" in (await cards(bundle_of({})))[0]["detail"]
+
+    with_service(test)
+
+
+def test_other_cards_come_while_long_charts_are_read(monkeypatch):
+    began, may_end = threading.Event(), threading.Event()
+
+    def slowly(prefetch, *more, **settings):
+        if len(prefetch["findings"]["entry"]) > 1:
+            began.set()
+            assert may_end.wait(10), "the short chart was held up"
+        return worded(prefetch, *more, **settings)
+
+    async def test(ehr, cards, hubs):
+        long = [asyncio.create_task(cards(bundle_of(*[{}] * 300))) for _ in range(3)]
+        while not began.is_set():
+            await asyncio.sleep(0.01)
+        short = await cards(bundle_of({}))
+        may_end.set()
+        for [card] in (short, *await asyncio.gather(*long)):
+            assert card["summary"] == "Diagnoses to consider: 1"
+
+    monkeypatch.setattr(cards_module, "worded", slowly)
+    with_service(test)

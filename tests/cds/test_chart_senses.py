@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -236,7 +237,6 @@ def test_a_case_has_no_result_that_came_after_its_chart_was_opened():
     for fields in (
         {"effectiveDateTime": "2025-06-03", "meta": {"lastUpdated": after}},
         {"effectiveDateTime": None, "effectivePeriod": {"start": before, "end": after}},
-        {"status": "corrected", "issued": before, "meta": {"lastUpdated": after}},
     ):
         assert "troponin" not in case_with(LAB | fields)
     assert "troponin" in case_with(LAB | {"issued": before, "meta": {"lastUpdated": after}})
@@ -290,11 +290,12 @@ def test_a_finding_with_a_foreign_negation_is_left_out_and_the_rest_is_asked():
 
 
 def test_another_patients_chart_is_not_asked_about():
+    client = SimpleNamespace(profile=SimpleNamespace(service=None))  # which can't ask
     prefetch = {"patient": PATIENT, "findings": bundle_of({})}
-    [card] = asyncio.run(cards_for(None, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
+    [card] = asyncio.run(cards_for(client, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
     assert "another patient's chart" in card["detail"]
     prefetch = {"patient": None, "findings": bundle_of({"subject": {"reference": "Patient/p1"}})}
-    [card] = asyncio.run(cards_for(None, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
+    [card] = asyncio.run(cards_for(client, {"context": {"patientId": "p2"}, "prefetch": prefetch}))
     assert "could not read" in card["summary"]
 
 
@@ -485,3 +486,44 @@ def test_a_lone_finding_is_named_by_its_narrow_code_or_left_out(order):
     assert name((LOINC, "3", "Cardiac panel"), PULSE) == named
     assert name(BROAD[0], text="Heart rate") == name(unknown, PULSE, text="heart rate") == named
     assert name(unknown, PULSE) == name(BROAD[0]) == ([], 1)
+
+
+OPENED, BEFORE, AFTER = (f"2025-06-03T{hour}:00:00+02:00" for hour in ("09", "08", "10"))
+UPDATED = {"meta": {"lastUpdated": AFTER}}
+ENDED = {"effectiveDateTime": None, "effectivePeriod": {"start": BEFORE, "end": AFTER}}
+CHANGES = [
+    *({"status": each, "issued": AFTER, **NO} for each in ("corrected", "amended", "cancelled")),
+    {"status": "corrected", **UPDATED, **NO},
+    {"status": "entered-in-error", **UPDATED},
+]
+
+
+def past_case(*rashes):
+    early = {"effectiveDateTime": BEFORE, "issued": BEFORE}
+    rash = early | {"code": concept(text="rash"), "status": "preliminary"}
+    prefetch = {"findings": bundle_of(early, *(rash | each for each in rashes))}
+    line = json.dumps({"prefetch": prefetch, "time": OPENED, "answer": "flu"})
+    return cases_in([line]).made[0].question
+
+
+@pytest.mark.parametrize("both", [{}, {"id": "r"}, {"specimen": {"reference": "Specimen/1"}}])
+@pytest.mark.parametrize("later", [*CHANGES, {"status": "final", "issued": AFTER, **NO}, ENDED])
+def test_nothing_that_came_later_takes_a_finding_out_of_a_case(both, later):
+    assert "rash" in past_case(both)
+    assert past_case(both, both | later) == past_case(both | later, both) == past_case(both)
+
+
+@pytest.mark.parametrize(
+    "changed",
+    [*CHANGES, ENDED, {"status": "entered-in-error"}, {"status": "corrected", "issued": None}],
+)
+def test_a_case_is_refused_if_a_later_change_has_overwritten_what_its_chart_said(changed):
+    with pytest.raises(ConcordanceError, match=r"line 1: .*the version that it replaced"):
+        past_case(changed)
+    old = {"effectiveDateTime": "2020-01-01", "effectivePeriod": None}
+    assert past_case(changed | old) == past_case()
+
+
+def test_a_case_has_the_last_version_before_its_time():
+    withdrawn = {"status": "entered-in-error", "meta": {"lastUpdated": "2025-06-03T08:30:00+02:00"}}
+    assert past_case({"id": "r"} | withdrawn, {"id": "r"}) == past_case()

@@ -166,9 +166,14 @@ def test_of_the_patient_only_age_and_sex_are_asked(patient, words):
 
 
 def test_each_way_of_reading_has_its_own_service():
-    findings, patient = {"findings": bundle_of({})}, {"patient": {}}
+    findings, patient = {"findings": bundle_of({})}, {"patient": {"gender": "male"}}
     charts = worded(findings), worded(findings | patient), worded(findings | patient, days=7)
     assert [each.service for each in charts] == ["cds-no-patient", "cds", "cds-7-days"]
+    for name in ("ward", "ward-no-patient"):
+        assert worded(findings | patient, service=name).service == "ward"
+        assert worded(findings, service=name).service == "ward-no-patient"
+    for nobody in (None, {}):
+        assert worded(findings | {"patient": nobody}, patient_id="p1").service == "cds-no-patient"
 
 
 def test_a_past_chart_is_read_as_it_stood_then():

@@ -37,6 +37,7 @@ def passed_on(*headers):
         ):
             hub.on_request = note
             hook = {"fhirServer": str(fhir.make_url("/")), "context": {"patientId": "p1"}}
+            hook["prefetch"] = {"patient": {"id": "p1"}}
             reply = await ehr.post("/cds-services/differential", json=hook, headers=headers)
             assert reply.status == 200
 

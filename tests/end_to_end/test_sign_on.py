@@ -131,7 +131,8 @@ def test_the_use_of_a_revoked_token_is_logged_by_its_name(cluster, client):
 
 
 def test_a_card_has_the_answers_id_and_the_record_has_its_clinician(cluster, client, north):
-    body = {"context": {"userId": "Practitioner/7"}, "prefetch": {"findings": bundle_of({})}}
+    prefetch = {"patient": {"resourceType": "Patient"}, "findings": bundle_of({})}
+    body = {"context": {"userId": "Practitioner/7"}, "prefetch": prefetch}
 
     async def card(token=None, **settings):
         async with AsyncClient.from_profile(cluster.profile, "default") as hubs:

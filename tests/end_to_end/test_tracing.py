@@ -161,6 +161,7 @@ def test_a_hook_is_one_trace_from_the_ehr_to_the_hub(cluster, collector):
 
                 eventually(is_up, 120)
                 hook = {"prefetch": {"findings": bundle_of({"code": concept(text=SECRET)})}}
+                hook["prefetch"]["patient"] = {"resourceType": "Patient"}
                 hook["context"] = {"userId": f"Practitioner/{SECRET}"}
                 reply = send(f"{url}/differential", hook, traceparent=f"00-{trace}-{PARENT}-01")
                 answer_id = reply["cards"][0]["extension"]["concordance.answer_id"]

@@ -5,6 +5,7 @@ import re
 import ssl
 import string
 from collections.abc import Awaitable, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
@@ -16,9 +17,12 @@ from concordance.client.errors import NotFound, NotProven
 from concordance.errors import ConcordanceError
 from concordance.wire.api import Answer, AnswerOrLeads, Leads, NotExcluded
 from concordance.wire.calls import NO_PATIENT
+from concordance.wire.promises import as_promised
 from concordance.wire.sections import line_in_words, sections_of, sections_outside
 
 _MOST_LEADS = 20
+_LONG_CHART = 200  # entries. Such charts are read one at a time, and others don't wait for them.
+_reader_of_long_charts = ThreadPoolExecutor(1)
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
 UNREAD = "Concordance could not read this patient's findings"
 
@@ -46,7 +50,7 @@ async def card_for(
 ) -> Json:
     """A failure gets a card too, as silence would read as "nothing to consider"."""
     ask = partial(client.ask, chart.question, findings=chart.findings, **who)
-    service = client.profile.service or chart.service
+    service = chart.service
     try:
         async with asyncio.timeout(wait_s):
             try:
@@ -107,9 +111,9 @@ def _card_of(answer: Answer) -> Json:
             "No listed diagnosis has enough support", "This rules nothing out.", *not_excluded
         )
     note = (
-        f"Such lists hold the diagnosis in at least {answer.coverage:.0%} of cases, if it is among "
-        "the conditions that the consortium lists. It may be any of these, whatever its place. "
-        f"Epoch {answer.epoch}."
+        f"Such lists hold the diagnosis in at least {as_promised(answer.coverage)} of cases, if it "
+        "is among the conditions that the consortium lists. It may be any of these, whatever its "
+        f"place. Epoch {answer.epoch}."
     )
     cause = "some hospitals did not reply"
     cause += ", or only the guide suggests them" if answer.guided else ""
@@ -151,7 +155,11 @@ async def cards_for(
     """One card, or none for a chart with no recent finding. Raises `NoFindings`."""
     try:
         prefetch = await whole_prefetch(hook, days, wait_s, tls)
-        chart = worded(prefetch, days, patient_id=patient_of(hook))
+        is_long = len(prefetch["findings"].get("entry", ())) > _LONG_CHART
+        chart = await asyncio.get_running_loop().run_in_executor(
+            _reader_of_long_charts if is_long else None,
+            partial(worded, prefetch, days, None, patient_of(hook), client.profile.service),
+        )
     except UnreadableChart as cause:
         return [_card(UNREAD, f"No question was asked, since {cause}.")]
     left_out = f"Findings left out, as personal or not clearly present or absent: {chart.left_out}."

@@ -21,7 +21,7 @@ class Cases(NamedTuple):
 
     made: list[LabelledQuestion]
     unasked: int  # charts that the service would not have asked about
-    left_out: int  # findings that were later, personal or unclear
+    left_out: int  # findings that were personal or unclear
     service: str  # that they are for. It is empty with no chart.
 
 

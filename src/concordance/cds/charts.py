@@ -24,10 +24,10 @@ from concordance.cds.observations import (
     findings_in,
     is_about,
     is_asked_for,
-    is_in,
     subject_of,
     times_of,
 )
+from concordance.cds.past import as_they_stood, is_slow
 from concordance.cds.personal import People, without_short_dates
 from concordance.cds.sentences import marked
 from concordance.cds.standing import standing
@@ -38,6 +38,7 @@ from concordance.wire import api
 
 DAYS = 30  # an older finding is taken to belong to another illness
 _SERVICE = "cds"
+_NO_PATIENT = "-no-patient"
 _OLDEST_YEARS = 90  # a greater age could identify the patient
 _PEOPLE = {"female": ("girl", "woman"), "male": ("boy", "man")}
 _CLOCKS_DIFFER = timedelta(minutes=5)  # the EHR's may be ahead of this one
@@ -62,9 +63,16 @@ class Worded(NamedTuple):
 
 
 def worded(
-    prefetch: Resource, days: int = DAYS, at: datetime | None = None, patient_id: str = ""
+    prefetch: Resource,
+    days: int = DAYS,
+    at: datetime | None = None,
+    patient_id: str = "",
+    service: str | None = None,
 ) -> Worded:
-    """Reads a hook's `patient` and `findings`. With `at`, it reads them as they stood then."""
+    """Reads a hook's `patient` and `findings`. With `at`, it reads them as they stood then.
+
+    A `service` stands in for the usual name, but charts with no patient still have their own.
+    """
     now = at.astimezone(UTC) if at else datetime.now(UTC)
     patient, bundle = prefetch.get("patient") or {}, prefetch["findings"] or {}
     require_kind(patient, "Patient")
@@ -76,6 +84,13 @@ def worded(
     if len({subject_of(each) for each in observations if is_about(each, patient)} - {None}) > 1:
         raise UnreadableChart("the findings are of more than one patient")
     window = Span.at(oldest), Span.at(at or now + _CLOCKS_DIFFER)
+
+    def matters(each: Resource) -> bool:
+        is_own = is_about(each, patient) and is_asked_for(each)
+        return is_own and bool(times_of(each)) and not _is_old(each, window[0])
+
+    if at:
+        observations = as_they_stood(observations, window[1], matters)
 
     def read(broad: Set[Code]) -> list[Finding]:
         return [
@@ -100,8 +115,8 @@ def worded(
             has_any |= each.result in POSITIVE
         else:
             left_out.add((each.labels, each.codes))
-    service = _SERVICE if days == DAYS else f"{_SERVICE}-{days}-days"
-    service += "" if "patient" in prefetch else "-no-patient"
+    service = service or (_SERVICE if days == DAYS else f"{_SERVICE}-{days}-days")
+    service = service.removesuffix(_NO_PATIENT) + ("" if prefetch.get("patient") else _NO_PATIENT)
     if not has_any:
         return Worded(service, "", [], len(left_out))
     asked = [*map(api.Finding, filter(None, [_person(patient, now)])), *said.values()]
@@ -121,14 +136,10 @@ def _within(
     broad: Set[Code],
 ) -> list[Finding]:
     """Its findings, which keep their results only if they are this patient's, in these days."""
-    if observation.get("status") == "entered-in-error":
+    if observation.get("status") == "entered-in-error" or _is_old(observation, oldest):
         return []
     times, stamp = times_of(observation), entered(observation)
-    period = observation.get("effectivePeriod", {})
-    goes_on = "start" in period and "end" not in period
     known = [*times, *filter(None, [stamp])]
-    if known and (times or known)[-1].is_before(oldest) and not goes_on:
-        return []
     time = times[0]._replace(last=times[-1].last) if times else oldest
     findings = list(findings_in(observation, patient, time, broad))
     is_recent = times and oldest.is_before(times[0]) and not any(map(now.is_before, known))
@@ -139,11 +150,17 @@ def _within(
     return findings
 
 
+def _is_old(observation: Resource, oldest: Span) -> bool:
+    period, times = observation.get("effectivePeriod", {}), times_of(observation)
+    goes_on = "start" in period and "end" not in period
+    last = times[-1] if times else entered(observation)
+    return last is not None and last.is_before(oldest) and not goes_on
+
+
 def _require_known_by(observation: Resource, time: Span, then: Span) -> None:
     """A result that came later would make a case easier than the live question was."""
-    # Such a result is dated by when its sample or its image was taken.
-    is_slow = is_in(observation, "laboratory", "imaging") or "specimen" in observation
-    if (is_slow and not entered(observation)) or not (time.has_zone or time.is_before(then)):
+    is_undated = is_slow(observation) and not entered(observation)
+    if is_undated or not (time.has_zone or time.is_before(then)):
         raise UnreadableChart(
             "a result may have come after the chart's `time`. Give `issued`, with its offset from "
             "UTC, to each laboratory or imaging result, and to each finding with no exact time"

@@ -6,7 +6,6 @@ import logging
 import re
 import ssl
 import string
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import Any
 from urllib.parse import quote, urlsplit
@@ -48,6 +47,8 @@ def patient_of(hook: Json) -> str:
 async def whole_prefetch(hook: Json, days: int, wait_s: float, tls: ssl.SSLContext | bool) -> Json:
     """The hook's prefetch, with any key that the EHR left out, and every page of the findings."""
     prefetch = dict(hook.get("prefetch") or {})
+    if not prefetch.get("patient"):  # null stands for no data, but an open chart has a patient
+        prefetch.pop("patient", None)
     oldest = datetime.now(UTC) - timedelta(days)
     token = (hook.get("fhirAuthorization") or {}).get("access_token")
     headers = {"Accept": "application/fhir+json"}
@@ -61,17 +62,19 @@ async def whole_prefetch(hook: Json, days: int, wait_s: float, tls: ssl.SSLConte
                 return await _fetch(session, _on_server(server, link), kind, tls)
         except _FAILURES as error:  # its words may name the patient
             log.warning("%s gave no %s: %s", server.host, kind, _cause(error))
-            raise UnreadableChart("the EHR did not send the rest of the findings") from None
+            raise UnreadableChart("the EHR did not send the rest of the chart") from None
 
     async def supply(key: str, kind: str) -> None:
         if key not in prefetch and server.host and _ID.fullmatch(patient := patient_of(hook)):
-            with suppress(UnreadableChart):
-                prefetch[key] = await fetch(PREFETCH[key].replace(_PATIENT, patient), kind)
+            prefetch[key] = await fetch(PREFETCH[key].replace(_PATIENT, patient), kind)
 
     async with aiohttp.ClientSession(headers=headers) as session:
-        await asyncio.gather(supply("patient", "Patient"), supply("findings", "Bundle"))
+        fetches = supply("patient", "Patient"), supply("findings", "Bundle")
+        failure, _ = await asyncio.gather(*fetches, return_exceptions=True)
         if "findings" not in prefetch:
             raise NoFindings("the prefetch has no `findings`, and no `fhirServer` gave them")
+        if failure:  # without the Patient, their name can't be kept out of the question
+            raise failure
         bundle: Resource = prefetch["findings"] or {}
         for _ in range(MOST_PAGES + 1):
             if not (link := next_page(bundle, oldest)):

@@ -1,11 +1,13 @@
 """The service's endpoints, and who may call them.
 
-The audit record names the request's `context.userId`, on this service's word. With `sign_on` it
-asks with the request's own bearer token instead, and the hubs verify that.
+The audit record names the request's `context.userId`, on this service's word, if it is a
+practitioner's: any other may be the patient's own. With `sign_on` the service asks with the
+request's own bearer token instead, and the hubs verify that.
 """
 
 import asyncio
 import logging
+import re
 import ssl
 from collections.abc import AsyncIterator, Sequence
 from typing import Any
@@ -33,6 +35,7 @@ SERVICE = {
     "prefetch": PREFETCH,
 }
 _HOOK = f"/cds-services/{SERVICE['id']}"
+_CLINICIAN = re.compile(r"(?:.*/)?Practitioner(?:Role)?/[^/]+")
 _ALLOWED_HEADERS = ", ".join(("Authorization", "Content-Type", *spans.HEADERS))
 
 
@@ -72,7 +75,7 @@ def make_app(
             how: dict[str, Any] = {"accept_unproven": accept_unproven}
             if sign_on:  # with no token, the hubs refuse
                 how["token"] = _token_of(request)
-            elif user := body.get("context", {}).get("userId"):
+            elif _CLINICIAN.fullmatch(user := body.get("context", {}).get("userId") or ""):
                 how["on_behalf_of"] = user
             cards = await cards_for(client, body, wait_s, days, tls, **how)
         except NoFindings as cause:

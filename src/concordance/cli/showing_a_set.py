@@ -2,6 +2,7 @@
 
 from concordance.cli.terminal import say, say_table
 from concordance.wire.api import Answer, Checks, KeptCandidate, Leads, NotExcluded, Reasons
+from concordance.wire.promises import as_promised
 from concordance.wire.sections import line_in_words, sections_of, sections_outside
 
 _GRAVE = " (must not be missed)"
@@ -43,7 +44,8 @@ def say_set(answer: Answer) -> None:
     rows = [(assured(line[0]), line_in_words(line, name)) for line in lines]
     say_table([("Assured support", "Candidate"), *rows])
     if is_shorter and (coverage := answer.shortlist_coverage):
-        say(f"* The shorter list. Such lists hold the right answer on at least {coverage:.0%}.")
+        promised = as_promised(coverage)
+        say(f"* The shorter list. Such lists hold the right answer on at least {promised}.")
 
 
 def say_not_excluded(conditions: list[NotExcluded]) -> None:

@@ -34,6 +34,7 @@ from concordance.merge.rank import rank
 from concordance.node.config import DEFAULT_MIN_PATIENTS
 from concordance.wire.api import Answer, CalibrationRequest, EpochDetail, LabelledQuestion
 from concordance.wire.catalogue import Catalogue
+from concordance.wire.promises import as_promised
 
 Progress = Callable[[str], AbstractContextManager[Callable[[int, int], None]]]
 
@@ -186,7 +187,7 @@ class _Steps:
         brief = self._client.ask(_BRIEF)
         self._say(
             f'\nA few words tell less, and have cutoffs of their own. "{_BRIEF}" keeps '
-            f"{len(brief.answers)}, with the same {brief.coverage:.0%}.\n"
+            f"{len(brief.answers)}, with the same {as_promised(brief.coverage)}.\n"
         )
 
     def _measure(self, label: str, epoch: EpochDetail) -> str:

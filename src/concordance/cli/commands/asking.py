@@ -19,6 +19,7 @@ from concordance.cli.app import (
 )
 from concordance.cli.terminal import say, say_json, say_table
 from concordance.errors import ConcordanceError
+from concordance.wire.promises import as_promised
 
 if TYPE_CHECKING:
     from concordance.client.errors import NotProven
@@ -143,7 +144,8 @@ def ask(
         say()
         say_checks(checks)
     say()
-    say(f"Sets hold the right answer on at least {answer.coverage * 100:g}% of questions like the")
+    promised = as_promised(answer.coverage)
+    say(f"Sets hold the right answer on at least {promised} of questions like the")
     say("calibration's, if it is among the candidates or in the catalogue.")
     say("The best supported come first. The order carries no guarantee.")
     _say_id(answer)

@@ -6,6 +6,7 @@ import typer
 
 from concordance.cli.app import JsonOption, ProfileOption, group
 from concordance.cli.terminal import say_json, say_orders, say_table
+from concordance.wire.promises import as_promised
 
 if TYPE_CHECKING:
     from concordance.wire.api import EpochSummary
@@ -44,7 +45,7 @@ def _row(service: "EpochSummary") -> tuple[str, ...]:
         service.service,
         f"{service.conditions:,} conditions" if service.conditions else lists,
         f"{service.questions:,}",
-        "not proven" if service.unproven else f"{(1 - service.alpha) * 100:g}%",
+        "not proven" if service.unproven else as_promised(1 - service.alpha),
         f"{service.deadline_ms} ms",
         str(len(service.muted)),
         f"epoch {service.last_change}",

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from concordance.cli.app import JsonOption, ProfileOption, ServiceOption, app
 from concordance.cli.terminal import say, say_json, say_table
+from concordance.wire.promises import as_promised
 
 if TYPE_CHECKING:
     from concordance.wire.api import NodeStatus, Status
@@ -96,7 +97,7 @@ def _say_epoch(view: "Status") -> None:
         say("No epoch is active. If none was ever made, run `concordance calibrate FILE`.")
         return
     rule = epoch.rule.replace("-", " ") + ("" if view.exact else ", not exact")
-    coverage = "not proven" if epoch.unproven else f"{(1 - epoch.alpha) * 100:g}%"
+    coverage = "not proven" if epoch.unproven else as_promised(1 - epoch.alpha)
     say(
         f"Epoch {epoch.number}: {len(epoch.members)} members, {len(epoch.muted)} muted, "
         f"coverage {coverage}, deadline {epoch.deadline_ms} ms, {rule}"
@@ -115,7 +116,7 @@ def _say_epoch(view: "Status") -> None:
     if epoch.vocabulary_digest:
         say(f"Questions are read through the vocabulary {epoch.vocabulary_digest[:12]}")
     if epoch.guide != "off":
-        floor = f"a floor of {epoch.floor:.0%}" if epoch.floor else "no floor"
+        floor = f"a floor of {as_promised(epoch.floor)}" if epoch.floor else "no floor"
         used = f"A guide chooses the sets, with {floor}"
         say(used if epoch.guide == "used" else "The guide is on, but unused")
     if epoch.discounted:

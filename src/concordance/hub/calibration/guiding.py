@@ -14,6 +14,7 @@ from concordance.hub.calibration.report import mean_size
 from concordance.hub.guide.planning import Guides, Prospect
 from concordance.merge.limits import slack_of
 from concordance.wire.api import GuideReport
+from concordance.wire.promises import as_promised
 
 _FLOOR_MISSES = 4  # times as often as a set
 _CLEARLY_SMALLER, _HALF = 0.8, 0.5
@@ -65,7 +66,7 @@ def note_on_floor(draft: EpochRecord, found: GuideReport | None, conditions: int
         return None
     return (
         f"The guide's floor alone fills the sets: the guide advises about {found.size:.1f} "
-        f"candidates, and the nodes' votes at {floor_for(draft.alpha):.0%} take that to "
+        f"candidates, and the nodes' votes at {as_promised(floor_for(draft.alpha))} take that to "
         f"{found.attacked:.1f} under attack. `calibrate --no-floor` waives the floor, and liars "
         "can then choose which conditions are missed"
     )
@@ -108,10 +109,11 @@ def _notes_on_proven(draft: EpochRecord, found: GuideReport) -> Iterator[str]:
     if draft.guide == "used":
         yield f"The guide is in use, and advises {sizes}"
         yield (
-            f"Its {1 - draft.alpha:.0%} assumes that {found.secret_cases:,} of the cases were "
-            "unknown to liars when it was taught. "
+            f"Its {as_promised(1 - draft.alpha)} assumes that {found.secret_cases:,} of the cases "
+            "were unknown to liars when it was taught. "
         ) + (
-            f"Every set also holds the nodes' own at {draft.floor:.0%}, which assumes no secret"
+            f"Every set also holds the nodes' own at {as_promised(draft.floor)}, which assumes "
+            "no secret"
             if draft.floor
             else "The floor is waived, so liars can choose which conditions are missed"
         )

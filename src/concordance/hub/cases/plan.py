@@ -44,6 +44,7 @@ from concordance.reading.identifiers import identifiers_in
 from concordance.reading.vocabulary import compiled, vocabulary_in
 from concordance.wire.api import MAX_CALIBRATION_QUESTIONS, CalibrationRequest
 from concordance.wire.catalogue import BadCatalogue, Catalogue, fold, without_respellings
+from concordance.wire.promises import as_promised
 
 COPIES = (
     "cases may be copies (in a file, leave out copies, and give each row its number as "
@@ -386,7 +387,8 @@ def _notes_on_fates(cases: Sequence[Case], terms: Terms, alpha: float) -> Iterat
         commonest = ", ".join(repr(each[:80]) for each, _ in Counter(lacking).most_common(3))
         yield (
             f"{len(lacking):,} cases ({share:.1%}) were left out, as the catalogue lacks their "
-            f"answers, such as {commonest}. The {1 - alpha:.0%} does not cover such patients"
+            f"answers, such as {commonest}. The {as_promised(1 - alpha)} does not cover such "
+            "patients"
         )
     if broad := [each.asked.candidates[-1] for each in cases if each.fate == "broad"]:
         yield (

@@ -9,6 +9,7 @@ from pathlib import Path
 from concordance.measure.evaluation import verdicts
 from concordance.measure.evaluation.totals import Evaluation, GroupFigures, NodeFigures
 from concordance.measure.figures import percentile
+from concordance.wire.promises import as_promised
 
 _MOST_BARS = 25
 _LEADING_HEADS = ("Verdict", "Answered", "Refused")
@@ -97,7 +98,7 @@ def _coverage(found: Evaluation) -> str:
     axis = f'<span class="axis"><span>{start:.0%}</span><span>100%</span></span>'
     return (
         "<h2>Coverage</h2>"
-        f'<p class="soft">The dashed line is the promised {found.target * 100:g}%. Coverage '
+        f'<p class="soft">The dashed line is the promised {as_promised(found.target)}. Coverage '
         "holds if the whole interval is above it, and fails if an exact binomial test, corrected "
         "for the number of groups, puts it under. Otherwise the questions are too few to tell. "
         "With <i>wide sets</i> it holds, but most sets have over half of the candidates.</p>"

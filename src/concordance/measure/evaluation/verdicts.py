@@ -1,6 +1,7 @@
 """An evaluation's findings in words, for the terminal and the report alike."""
 
 from concordance.measure.evaluation.totals import Evaluation, GroupFigures
+from concordance.wire.promises import as_promised
 
 _WORDS = {"holds": "holds", "wide": "wide sets", "fails": "fails", "unclear": "can't tell"}
 
@@ -18,7 +19,7 @@ def words(group: GroupFigures) -> str:
 
 def overall(found: Evaluation) -> str:
     """A sentence that says whether coverage holds, fails or can't be told."""
-    target = f"the promised {found.target * 100:g}%"
+    target = f"the promised {as_promised(found.target)}"
     if shown(found) == "wide":
         return (
             f"The sets rule little out: {found.wide_sets:,} of {found.answered:,} hold over half "
@@ -47,7 +48,7 @@ def on_leads(found: Evaluation) -> list[str]:
 
 def warnings(found: Evaluation) -> list[str]:
     """All that should change how the figures are read."""
-    under = f"is clearly under {found.target * 100:g}%"
+    under = f"is clearly under {as_promised(found.target)}"
     lines = [
         f"The group {each.name} {under}: {each.coverage:.1%} of {each.answered:,}. "
         "The guarantee is over all questions, not within each group."
@@ -63,7 +64,7 @@ def warnings(found: Evaluation) -> list[str]:
     if found.lacking:
         lines.append(
             f"The catalogue lacks the answers of {found.lacking:,} more cases, which were left "
-            f"out. The {found.target * 100:g}% does not cover such patients."
+            f"out. The {as_promised(found.target)} does not cover such patients."
         )
     if found.seen_in_calibration:
         lines.append(

@@ -278,6 +278,13 @@ function submit(event) {
   if (!turn || turn.reply) take({ question: byId("question").value.trim(), id: randomId() });
 }
 
+// Corrected marks go as data, but they are still typed words. So cases that were data, such as
+// charts, prove nothing for a question that got no set as it was typed.
+function asLeads({ answers, ...reply }) {
+  const unproven = "the question had no checked set as it was typed, and correcting its marks proves none";
+  return answers ? { ...reply, leads: answers, unproven } : reply;
+}
+
 // A set never stands beside other marks than it was given for, so it goes at once.
 async function take(mine, focused) {
   turn = mine;
@@ -286,7 +293,7 @@ async function take(mine, focused) {
   const reply = await ask(mine, () => turn === mine);
   if (turn !== mine) return;
   if (reply.code === "unauthorized") return askForToken(reply);
-  mine.reply = reply;
+  mine.reply = mine.findings && !mine.reading.gaveSet ? asLeads(reply) : reply;
   if (reply.reading && !mine.findings) {
     const { reading: first, unread = [], answers } = reply;
     mine.reading = { findings: first, first, unread, gaveSet: Boolean(answers) };

@@ -53,7 +53,7 @@ const assuredTitle = ({ unusual }) =>
 const isAssured = (each) => !each.precaution && each.assured_support > 0;
 const paragraph = (className, ...text) => element("p", { className }, ...text);
 const caution = (...text) => paragraph("notice", ...text);
-const percent = (share) => `${Number((100 * share).toFixed(2))}%`;
+const percent = (share) => `${Math.floor(Number((1e6 * share).toFixed(6))) / 1e4}%`; // never rounded up
 
 export function refusalText({ code, detail, identifiers, missing, epoch }, knownEpoch) {
   if (code === "unauthorized" && detail?.endsWith(" is barred")) return BARRED;
