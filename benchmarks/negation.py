@@ -1,6 +1,6 @@
 """Measures the reading of negation on the NegEx and ConText test kit.
 
-    python benchmarks/negation.py SENTENCES.tsv [--half tuning] [--errors] [--questions]
+    python benchmarks/negation.py SENTENCES.tsv [--half tuning] [--errors] [--reader findings-2]
 
 The kit is by Wendy Chapman's group at the University of Pittsburgh, under Apache-2.0:
 genConText/rsAnnotations-1-120-random.txt in https://github.com/chapmanbe/negex. Each line has a
@@ -12,6 +12,7 @@ the tuning half, so that the other stays a fair test.
 
 import argparse
 import hashlib
+import re
 import time
 from collections import defaultdict
 from itertools import count
@@ -20,8 +21,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from concordance.reading.questions import read_question
 from concordance.reading.rules import Context, Reader
-from concordance.reading.rules.cues import EDITION, QUESTIONS_EDITION
 from concordance.reading.rules.marks import FROM_EARLIER, FROM_LATER
 
 HALVES = ["tuning", "held-out"]
@@ -58,6 +59,19 @@ def reads_as_negated(reader: Reader, example: Example) -> bool:
     return Context.NEGATED in (FROM_EARLIER[marks[0]], FROM_LATER[marks[-1]])
 
 
+def mark_in_question(reader: str, example: Example) -> str:
+    """That of the finding, or unread part, which has most of the concept's words."""
+    sentence = example.sentence.replace(example.concept.upper(), example.concept.lower())
+    findings, unread, _ = read_question(sentence, reader)
+    parts = [(each.text, each.mark) for each in findings] + [(each, "unread") for each in unread]
+    words = set(re.findall(r"\w+", example.concept.lower()))
+
+    def share(part: tuple[str, str]) -> tuple[int, bool]:
+        return len(words.intersection(re.findall(r"\w+", part[0].lower()))), part[1] == "absent"
+
+    return max(parts, key=share, default=("", "unread"))[1]
+
+
 def f1(truth: np.ndarray, found: np.ndarray) -> np.ndarray:
     return 2 * (truth & found).sum(-1) / (truth.sum(-1) + found.sum(-1))
 
@@ -67,18 +81,22 @@ def main() -> None:
     parser.add_argument("sentences", type=Path)
     parser.add_argument("--half", choices=HALVES, default="held-out")
     parser.add_argument("--errors", action="store_true", help="print each line that is misread")
-    parser.add_argument("--questions", action="store_true", help="as hubs read, and not notes")
+    parser.add_argument("--reader", help="a reader of questions, in place of the rules for notes")
     options = parser.parse_args()
     examples = read_half(options.sentences, options.half)
 
-    edition = QUESTIONS_EDITION if options.questions else EDITION
-    reader = Reader(defaultdict(count().__next__).__getitem__, edition=edition)
+    reader = Reader(defaultdict(count().__next__).__getitem__)
     started_s = time.process_time()
     reader.read(example.sentence for example in examples)
     rate = len(examples) / (time.process_time() - started_s)
 
     truth = np.array([example.negated for example in examples])
     found = np.array([reads_as_negated(reader, example) for example in examples])
+    if options.reader:
+        marks = np.array([mark_in_question(options.reader, example) for example in examples])
+        found, unread = marks == "absent", marks == "unread"
+        wrong = (truth != found) & ~unread
+        print(f"{unread.sum()} unread, which count as affirmed; {wrong.sum()} wrong in silence")
     if options.errors:
         for at in np.flatnonzero(truth != found):
             print("missed" if truth[at] else "false ", *examples[at][:2], sep=" | ")

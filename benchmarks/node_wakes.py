@@ -91,7 +91,7 @@ class BareHub:
         asked = msgspec.Raw(msgspec.msgpack.encode(list(itertools.islice(self.questions, size))))
         terms = int(1000 * time.monotonic()), 600_000, asked, self.digest, 0, self.options.reach
         for channel, fingerprint in self.ready.items():
-            scorer = fingerprint if channel.runs_0_6 else f"{fingerprint} {questions.READER}"
+            scorer = fingerprint if channel.runs_0_6 else f"{fingerprint} {questions.PACKING}"
             channel.send_now(m.Questions(-1, scorer, *terms, takes_blocks=True))
             self.owed += size
         await asyncio.wait_for(until(lambda: not self.owed), 120)

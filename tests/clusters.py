@@ -22,8 +22,8 @@ def labelled(cluster, part="heldout"):
 
 
 def at_length(question):
-    """Said again until it is as long as a workload's cases, since hubs refuse far shorter ones."""
-    return " ".join([question] * -(-16 // len(question.split())))
+    """With words that a workload's cases use, since hubs refuse questions with far fewer."""
+    return f"{question.rstrip('.')}. For 2 days, 3 weeks or 4 months. What is the likely cause?"
 
 
 def calibrate(cluster, questions=500, terse=False, **settings):

@@ -4,11 +4,13 @@ import json
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from concordance.files.phenopackets import read_phenopacket
 from concordance.files.questions import read_questions, read_unlabelled
 from concordance.files.streams import UnreadableFile
-from concordance.reading.findings import Finding, findings_given
+from concordance.reading.findings import Finding, findings_given, in_words
+from concordance.reading.questions import read_question
 from concordance.wire.api import AskRequest, ConfirmationRequest, LabelledQuestion
 from concordance.wire.catalogue import Catalogue, Condition
 from tests.packets import DISEASE, PRIVATE, feature, packet
@@ -64,7 +66,13 @@ def test_measurements_are_findings_with_values():
         ({"label": "Not Detected"}, Finding("HIV antibody", "absent")),
         ({"label": "Normal"}, Finding("abnormal HIV antibody", "absent")),
         ({"label": "Pending"}, Finding("HIV antibody", "sought")),
-        ({"id": "NCIT:C38757"}, Finding("HIV antibody", "sought")),
+        ({"id": "NCIT:C38757"}, Finding("HIV antibody", "absent")),
+        ({"id": "NCIT:C0"}, Finding("HIV antibody", "sought")),
+        ({"label": "Negative Finding"}, Finding("HIV antibody", "absent")),
+        ({"label": "Negative (qualifier value)"}, Finding("HIV antibody", "absent")),
+        ({"id": "SNOMED:260385009", "label": "Negativ"}, Finding("HIV antibody", "absent")),
+        ({"label": "Within Reference Range"}, Finding("abnormal HIV antibody", "absent")),
+        ({"label": "Nothing found"}, Finding("HIV antibody Nothing found", "sought")),
     ],
 )
 def test_a_test_that_found_nothing_is_not_present(result, finding):
@@ -72,10 +80,71 @@ def test_a_test_that_found_nothing_is_not_present(result, finding):
     assert asked(packet(measurements=[test])) == (finding,)
 
 
+def age(duration):
+    return {"age": {"iso8601duration": duration}}
+
+
+def measured(code, value, unit="UCUM:/min", label="", when=None, **quantity):
+    quantity |= {"value": value, "unit": {"id": unit, "label": label}}
+    assay = {"id": f"LOINC:{code}", "label": "The test"}
+    return {"assay": assay, "value": {"quantity": quantity}, "timeObserved": when}
+
+
+def levels(*measurements, **subject):
+    body = {"phenopacket": packet(measurements=list(measurements), subject=subject)}
+    findings = read_question(msgspec.convert(body, AskRequest).question).findings
+    return [in_words(replace(e, value=None, unit=None)) for e in findings[-len(measurements) :]]
+
+
+@pytest.mark.parametrize(
+    "when",
+    [
+        {"ageRange": {"start": age("P1M")["age"], "end": age("P5M")["age"]}},
+        {"ontologyClass": {"id": "HP:0003593", "label": "Infantile onset"}},
+        {"timestamp": "2021-05-14T10:35:00Z"},
+        age("P0.25Y"),
+    ],
+)
+def test_an_infant_is_judged_as_one_however_its_age_is_given(when):
+    subject = {"timeAtLastEncounter": when, "dateOfBirth": "2021-03-01T00:00:00Z"}
+    assert levels(measured("8867-4", 140), **subject) == ["no abnormal heart rate"]
+
+
+def test_an_age_of_an_unknown_kind_is_not_an_adults():
+    when = {"gestationalAge": {"weeks": 33}}
+    [said] = levels(measured("8867-4", 140), timeAtLastEncounter=when)
+    assert said.startswith("rule out")
+
+
+def test_an_earlier_measurement_is_past_and_is_judged_by_the_age_then():
+    at_birth = measured("8867-4", 140, when=age("P2D"))
+    assert levels(at_birth, timeAtLastEncounter=age("P30Y")) == ["history of normal heart rate"]
+    pulses = (
+        measured("8867-4", rate, when={"timestamp": f"2021-05-{day}T00:00:00Z"})
+        for rate, day in ((70, 15), (110, 14))
+    )
+    assert levels(*pulses) == ["no abnormal heart rate", "history of high heart rate"]
+
+
+@pytest.mark.parametrize(
+    ("test", "said"),
+    [
+        (measured("2532-0", 400, "UCUM:U/L", referenceRange={"high": 480}), "no abnormal LDH"),
+        (measured("1-1", 7, referenceRange={"low": 1, "high": 5}), "high The test"),
+        (measured("26515-7", 90_000, "UO:0000316", "cells per microliter"), "low platelets"),
+        (measured("2345-7", 200, "UCUM:mg.dL-1"), "high glucose"),
+        (measured("8462-4", 99, "NCIT:C49670", "Millimeter of Mercury"), "high diastolic"),
+    ],
+)
+def test_a_packets_own_range_and_the_standards_units_are_read(test, said):
+    assert levels(test)[0].startswith(said)
+
+
 @pytest.mark.parametrize(
     ("body", "cause"),
     [
         (packet(TALL, phenotypic_features=[TALL]), "camel case"),
+        (packet(TALL, subject={"time_at_last_encounter": age("P1M")}), "camel case"),
         (packet(TALL, subject={"sex": "female"}), "subject.sex"),
         (packet(TALL, interpretations=[{"progressStatus": "in progress"}]), "progressStatus"),
         (packet(TALL | {"negated": True}), "version 1"),

@@ -69,7 +69,8 @@ def test_leaving_a_finding_out_changes_no_other_findings_mark():
 
 def test_the_longest_question_is_asked_again_only_a_few_times():
     asked = []
-    reasons_with(lambda question: asked.append(question) or [0] * NODES, "rash, " * 3_000)
+    longest = ", ".join(f"rash{number}" for number in range(1_600))
+    reasons_with(lambda question: asked.append(question) or [0] * NODES, longest)
     assert len(asked) == 2 + MOST_FINDINGS
 
 

@@ -22,7 +22,7 @@ from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
 from concordance.node.search.scorer import open_scorer
 from concordance.node.workers import Workers
-from concordance.reading.questions import READER, packed, read_question
+from concordance.reading.questions import PACKING, packed, read_question
 from concordance.wire import channel
 from concordance.wire.activation import sign
 from concordance.wire.catalogue import Catalogue, Condition
@@ -84,7 +84,7 @@ class Hub:
         sent_ms = int(1000 * time.monotonic()) - late_ms
         # The deadline ends in the byte that holes are made of.
         terms = sent_ms, 60_097, msgspec.Raw(encode(asked)), CATALOGUE.digest
-        plain = Questions(EPOCH, f"{FINGERPRINT} {READER}", *terms, 0, 160, True)
+        plain = Questions(EPOCH, f"{FINGERPRINT} {PACKING}", *terms, 0, 160, True)
         return replace(plain, **{"sent_s": int(time.time()), **fields})
 
     async def ask(self, batch=None):

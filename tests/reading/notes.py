@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import count
 
-from concordance.reading.questions import read_question
+from concordance.reading.questions import FIRST_READER, read_question
 from concordance.reading.rules import Names, Reader
 
 
@@ -13,6 +13,20 @@ def weights(note: str, *names: str) -> list[float]:
     found = Names([reader.spell(name) for name in names]).find(*reading)
     by_name = dict(zip(found.names.tolist(), found.weights.tolist(), strict=True))
     return [by_name.get(number, 0.0) for number in range(len(names))]
+
+
+def read_by_both(question, *words):
+    """The first reader's reading. Today's must score these words alike, or leave them unread."""
+    first, now = (read_question(question, FIRST_READER), read_question(question))
+    for word in words:
+        then, today = (
+            {e.mark for e in each.findings if word in e.text.lower()} - {"relative", "sought"}
+            for each in (first, now)
+        )
+        is_unread = today <= then and word in " ".join(now.unread).lower()
+        is_a_relatives = then == {"absent"} and any(e.mark == "relative" for e in now.findings)
+        assert today == then or is_unread or (is_a_relatives and not today), (question, now)
+    return first
 
 
 def marks_in(question, *words):

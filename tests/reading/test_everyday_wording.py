@@ -5,6 +5,7 @@ import pytest
 from concordance.node.plugins import split_denied
 from concordance.reading.findings import Finding
 from concordance.reading.questions import read_question
+from tests.reading.notes import read_by_both
 
 HISTORIES = [
     *("past medical history", "PMH", "family history", "FHx", "history", "hx"),
@@ -22,7 +23,7 @@ FORMS = [
 
 
 def denied_at_the_hub(question):
-    findings, unread, _ = read_question(question)
+    findings, unread, _ = read_by_both(question, "fever", "cough")
     assert not unread
     words = " ".join(each.text for each in findings if each.mark in ("absent", "relative"))
     return {each for each in ("fever", "cough") if each in words.lower()}
@@ -36,7 +37,7 @@ def denied(question):
 
 
 def present(question):
-    findings = read_question(question).findings
+    findings = read_by_both(question, "fever", "cough").findings
     words = " ".join(each.text for each in findings if each.mark == "present")
     return {each for each in ("fever", "cough") if each in words.lower()}
 

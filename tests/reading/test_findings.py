@@ -13,7 +13,7 @@ from concordance.files.questions import read_questions, read_unlabelled
 from concordance.files.streams import UnreadableFile
 from concordance.reading.findings import Finding, as_question, as_text, findings_given
 from concordance.reading.identifiers import identifiers_in
-from concordance.reading.questions import packed, read_question
+from concordance.reading.questions import FIRST_READER, packed, read_question
 from concordance.wire.api import AskRequest, ConfirmationRequest, LabelledQuestion, tidied
 from concordance.wire.catalogue import Condition
 from tests.search.corpora import scorer_of
@@ -36,7 +36,10 @@ def test_any_findings_come_back_exactly_from_their_string(findings, beside):
     for stored in question, tidied(question), as_question(findings, question):
         assert list(findings_given(stored)) == findings
     if plain := [e for e in findings if e.value is None and not any(map(str.isdigit, e.text))]:
-        assert list(read_question(as_question(plain, beside)).findings) == plain
+        assert list(read_question(as_question(plain, beside), FIRST_READER).findings) == plain
+        once = read_question(as_question(plain, beside)).findings
+        assert once == [e for e in dict.fromkeys(plain) if e in once]
+        assert {packed([each]) for each in once} == {packed([each]) for each in plain}
 
 
 @pytest.mark.parametrize("text", ["[findings]\nfever", "[findings]\npresent\t", "present\tfever"])

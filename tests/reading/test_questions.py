@@ -7,9 +7,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from concordance.reading import questions
+from concordance.reading import by_chunk
+from concordance.reading.by_rules import MOST_WORDS
 from concordance.reading.findings import as_question, in_words
-from concordance.reading.questions import BY_NODES, MOST_WORDS, READER, packed, read_question
+from concordance.reading.questions import BY_NODES, FIRST_READER, packed, read_question
 from concordance.reading.rules.cues import QUESTIONS_EDITION, cues
 from concordance.reading.values.table import QUANTITIES
 from tests.reading.test_skipped_forms import random_notes
@@ -41,7 +42,9 @@ READINGS = {
 
 @pytest.mark.parametrize(("question", "reading"), READINGS.items())
 def test_a_question_is_cut_into_findings_with_their_marks(question, reading):
-    assert " | ".join(map(in_words, read_question(question).findings)) == reading
+    assert " | ".join(map(in_words, read_question(question, FIRST_READER).findings)) == reading
+    now = reading.replace("No PMH", "no medical history")
+    assert " | ".join(map(in_words, read_question(question).findings)) == now
 
 
 @pytest.mark.parametrize(
@@ -68,7 +71,9 @@ def test_a_question_is_cut_into_findings_with_their_marks(question, reading):
     ],
 )
 def test_a_minus_after_a_finding_denies_it_and_a_dash_does_not(question, reading):
-    assert " | ".join(map(in_words, read_question(question).findings)) == reading
+    assert " | ".join(map(in_words, read_question(question, FIRST_READER).findings)) == reading
+    now = reading.removeprefix("fever | ") if "+/-" in question else reading  # that is unread
+    assert " | ".join(map(in_words, read_question(question).findings)) == now
 
 
 @given(st.text() | st.lists(st.sampled_from([*READINGS, " ", "\n", ", ", "("])).map("".join))
@@ -94,17 +99,20 @@ def test_words_past_the_limit_are_unread(piece):
 def test_a_reading_depends_on_nothing_that_was_read_before(monkeypatch):
     notes = list(random_notes(300))
     first = list(map(read_question, notes))
-    monkeypatch.setattr(questions, "_CACHED", 2)
+    monkeypatch.setattr(by_chunk, "CACHED", 2)
     assert list(map(read_question, notes[::-1])) == first[::-1]
 
 
-def test_the_reader_is_frozen():
+def test_the_first_reader_is_frozen():
     """Stored epochs rest on it. If this fails, undo the change, or add a reader of another name."""
     texts = [*READINGS, *random_notes(3_000)]
     for _, phrases in cues(QUESTIONS_EDITION):
         texts += [f"rash {each} fever, itch" for each in phrases[:20]]
     texts += [*TYPED, *UNCLEAR, *NO_VALUES]
-    readings = [(each[:2], packed(each.findings)) for each in map(read_question, texts)]
+    readings = [
+        (each[:2], packed(each.findings))
+        for each in (read_question(e, FIRST_READER) for e in texts)
+    ]
     digest = hashlib.sha256(msgspec.json.encode([readings, list(cues(QUESTIONS_EDITION))]))
     digest.update(repr(QUANTITIES).encode())
-    assert (READER, digest.hexdigest()[:16]) == ("findings-1", "70270dd2658efdcc")
+    assert (FIRST_READER, digest.hexdigest()[:16]) == ("findings-1", "70270dd2658efdcc")

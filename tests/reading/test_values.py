@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from concordance.files.documents import Document
 from concordance.node.search.indexing import write_snapshot
 from concordance.node.search.manifest import read_manifest
+from concordance.reading.by_rules import MOST_WORDS
 from concordance.reading.findings import Finding, as_question, in_words
-from concordance.reading.questions import BY_NODES, MOST_WORDS, packed, read_question, unpacked
+from concordance.reading.questions import BY_NODES, FIRST_READER, packed, read_question, unpacked
 from concordance.reading.rules import Context, Reader, contexts
 from concordance.reading.terms.stems import term_of
 from concordance.reading.values.in_notes import read_notes
@@ -83,9 +84,16 @@ NO_VALUES = [
 ]
 
 
+def first(question):
+    """The reader that reads values as notes are read."""
+    return read_question(question, FIRST_READER)
+
+
 def said(question):
-    """Whatever the degree."""
-    findings = read_question(question).findings
+    """Whatever the degree. Today's reader gives no other level, and flags any that it lacks."""
+    findings, now = first(question).findings, read_question(question)
+    then, today = ({(e.text, e.mark) for e in each if e.value} for each in (findings, now.findings))
+    assert today == then or (today < then and now.unread)
     assert all(each.understood for each in findings)
     words = " | ".join(in_words(Finding(e.text, e.mark, past=e.past)) for e in findings)
     return words.replace("very ", "").replace("high fever", "fever")
@@ -106,7 +114,7 @@ def test_a_value_is_read_as_its_level(question, reading):
     "text", [each for each in TYPED if not each.startswith(("No", "PMH", "Mo"))]
 )
 def test_a_note_is_indexed_as_the_same_question_is_scored(text):
-    terms, marks = unpacked(packed(read_question(text).findings))
+    terms, marks = unpacked(packed(first(text).findings))
     note, _ = read_notes(Reader(term_of), [text])
     asked = own_terms(np.frombuffer(terms, np.uint32), np.frombuffer(marks, np.uint8))
     assert own_terms(note.terms, note.marks) == asked
@@ -124,13 +132,15 @@ def test_a_value_in_a_note_takes_any_context_but_a_denial_and_changes_no_other()
 
 def test_a_level_is_marked_only_if_the_value_is_surely_far_from_its_range():
     question = "CRP 21 mg/L, CRP 213 mg/L, CRP 21, Na 129, Na 112, CRP > 200 mg/L"
-    found = [each.text.startswith("very ") for each in read_question(question).findings]
+    found = [each.text.startswith("very ") for each in first(question).findings]
     assert found == [False, True, False, False, True, False]
 
 
 @pytest.mark.parametrize("text", UNCLEAR)
 def test_a_value_that_could_have_two_levels_or_none_is_not_guessed(text):
-    assert not read_question(text).findings[-1].understood
+    assert not first(text).findings[-1].understood
+    findings, unread, _ = read_question(text)
+    assert unread and not any(each.value for each in findings)
     assert read_notes(reader := Reader(term_of), [text])[0].terms.tolist() == (
         reader.read([text]).terms.tolist()
     )
@@ -138,7 +148,8 @@ def test_a_value_that_could_have_two_levels_or_none_is_not_guessed(text):
 
 @pytest.mark.parametrize("text", NO_VALUES)
 def test_other_numbers_stay_as_they_are(text):
-    assert read_question(text) == read_question(text, BY_NODES)
+    assert first(text) == read_question(text, BY_NODES)
+    assert not any(each.value for each in read_question(text).findings)
     if "Zq" not in text:
         reader = Reader(term_of)
         assert all(map(np.array_equal, read_notes(reader, [text])[0], reader.read([text])))
@@ -178,8 +189,12 @@ def test_a_finding_that_is_sent_as_data_gets_its_level(sent, text, mark):
     ],
 )
 def test_a_value_that_is_sent_and_has_no_level_is_scored_as_its_words(sent):
-    (read,) = read_question(as_question([sent])).findings
+    (read,) = first(as_question([sent])).findings
     assert not read.understood and packed([read]) == packed([Finding(sent.words)])
+    is_known = sent.text == "glucose"  # today, a known test with no sure level is not scored
+    assert read_question(as_question([sent]))[:2] == (
+        ([], [sent.words]) if is_known else ([read], [])
+    )
 
 
 @pytest.mark.parametrize(
@@ -242,9 +257,10 @@ def test_values_past_the_limit_are_unread_as_they_were_written():
 
 
 def test_only_so_many_values_are_read_and_the_rest_stay_words():
-    findings = read_question("K 6, " * 600).findings
+    findings = first("K 6, " * 600).findings
     assert [each.text for each in findings] == ["high potassium"] * 500 + ["K 6"] * 100
-    assert read_question(as_question(findings)).findings == findings
+    assert first(as_question(findings)).findings == findings
+    assert [e.text for e in read_question("K 6, " * 600).findings] == ["high potassium", "K 6"]
 
 
 def patients(first_sodium=121):

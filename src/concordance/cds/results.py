@@ -6,9 +6,10 @@ Only the forms that are listed here say anything, and all of an Observation's mu
 import math
 
 from concordance.cds.fhir import LOINC, SNOMED, Resource, codes_of, labels_of
-from concordance.reading.values.levels import BY_LOINC, Level, Value, level_within, verdict_on
+from concordance.reading.values.levels import BY_LOINC, Level, level_within, verdict_on
 from concordance.reading.values.people import Person
-from concordance.reading.worded_results import WORDS, Result
+from concordance.reading.values.results import as_measured
+from concordance.reading.worded_results import IN_SNOMED, WORDS, Result
 
 _FLAGS = {
     Result.PRESENT: "POS DET RR",
@@ -20,10 +21,7 @@ _FLAGS = {
 }
 _INTERPRETATIONS = "v3-ObservationInterpretation"
 _SYSTEMS = {
-    SNOMED: {
-        Result.PRESENT: "52101004 10828004 260373001 373066001",
-        Result.ABSENT: "2667000 260385009 260415000 373067005",
-    },
+    SNOMED: IN_SNOMED,
     _INTERPRETATIONS: _FLAGS,
     "v2-0078": _FLAGS,
     "v2-0136": {Result.PRESENT: "Y", Result.ABSENT: "N"},
@@ -141,5 +139,6 @@ def _by_the_table(observation: Resource, person: Person) -> set[Result]:
     unit, comparator = measured.get("code") or measured.get("unit"), measured.get("comparator", "")
     if not isinstance(unit, str) or comparator not in ("", "<", "<=", ">", ">="):
         return set()
-    found = (verdict_on(Value(e, measured["value"], unit, comparator), person) for e in known if e)
+    values = (as_measured(e, measured["value"], unit, name="total") for e in known if e)
+    found = (e and verdict_on(e._replace(comparator=comparator), person) for e in values)
     return {_LEVELS[each.level] if each else Result.UNCLEAR for each in found}

@@ -48,12 +48,12 @@ _LEAST_GIVEN_SHARE = 0.2  # by liars, of the cases that name no giver
 _SAMPLE = 1_000
 
 
-def scorer_of(guide: Guide, catalogue: Catalogue | None) -> Scorer:
+def scorer_of(guide: Guide, catalogue: Catalogue | None, reader: str) -> Scorer:
     """Only a calibration with a catalogue keeps a model."""
     if not guide.model:
         return WordScorer(guide, catalogue)
     assert catalogue is not None
-    return ModelScorer(guide, catalogue)
+    return ModelScorer(guide, catalogue, reader)
 
 
 def secret_among(
@@ -84,7 +84,7 @@ class GuidedRule:
         self._budget = record.budget
         record = replace(record, budget=max(record.budget, guide.budget))
         catalogue = calibration.catalogue
-        self._scorer = scorer or scorer_of(guide, catalogue)
+        self._scorer = scorer or scorer_of(guide, catalogue, record.reader)
         self._parts = RISK_PARTS * (_MODELS_WEIGHED if guide.model else 1)
         self._margin, self._ranks = guide.margin, bool(guide.model)
         aside, known = guide.set_aside, set(guide.known)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from concordance.epoch.guide import Chances, Findings, Guide, places_in
-from concordance.reading.questions import packed, read_question
+from concordance.reading.questions import FIRST_READER, packed, read_question
 from concordance.shared_model.model import LEAST_LOG, Model
 from concordance.wire.catalogue import Catalogue
 
@@ -13,7 +13,8 @@ from concordance.wire.catalogue import Catalogue
 class ModelScorer:
     """A guide's model, ready for the conditions of any edition of a catalogue."""
 
-    def __init__(self, guide: Guide, catalogue: Catalogue) -> None:
+    def __init__(self, guide: Guide, catalogue: Catalogue, reader: str) -> None:
+        self._reader = reader or FIRST_READER  # an epoch whose nodes read the text names none
         self._model, self._size = Model(guide.model), len(catalogue)
         places = places_in(catalogue, guide)
         self._places = None if places == [*range(self._size)] else np.array(places, np.intp)
@@ -27,7 +28,7 @@ class ModelScorer:
         self, question: str, listed: Sequence[str] = (), findings: Findings = None
     ) -> Chances:
         """Logarithms, from 1 up. A condition that the model lacks has 0."""
-        findings = read_question(question).findings if findings is None else findings
+        findings = read_question(question, self._reader).findings if findings is None else findings
         own = np.add(self._model.log_chances(packed(findings)), 1 - LEAST_LOG, dtype=np.int64)
         if self._places is None:
             return own

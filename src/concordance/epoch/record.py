@@ -16,7 +16,7 @@ import msgspec
 from concordance.epoch.guide import Guide
 from concordance.merge.levels import SILENT, levels_at
 from concordance.merge.ramps import Ramp, Steps, capped, whole_from
-from concordance.reading.questions import BY_NODES, REFERENCE
+from concordance.reading.questions import BY_NODES, OF_REFERENCE
 from concordance.wire.api import DEFAULT_SERVICE, Evidence, GuideUse
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.cohorts import Cohort
@@ -331,13 +331,13 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     @property
     def reader(self) -> str:
-        """By which hubs read its questions."""
-        return next(iter(self.readers.values()), BY_NODES)
+        """By which hubs read its questions. All the members that are given findings share one."""
+        return next((each.reader for each in self.members if each.reader), BY_NODES)
 
     @property
     def evidence(self) -> Evidence:
         """What its members search."""
-        return "reference" if REFERENCE in self.readers.values() else "notes"
+        return "reference" if self.reader.endswith(OF_REFERENCE) else "notes"
 
     @property
     def is_answerable(self) -> bool:

@@ -377,7 +377,7 @@ class EpochRule(CohortRule):
     ) -> None:
         self.cohorts = cohorts_of(record, calibration)
         guide = calibration.guide if record.guide == "used" else None
-        scorer = scorer_of(guide, calibration.catalogue) if guide else None
+        scorer = scorer_of(guide, calibration.catalogue, record.reader) if guide else None
         # In a record with bands, every set also holds that of one table from all the cases.
         shared = []
         if not record.cohorts:

@@ -22,7 +22,7 @@ from concordance.node.record.entries import Named
 from concordance.node.record.recorder import Recorder
 from concordance.node.scorer import OpenScorer
 from concordance.node.versions import ScorerVersions
-from concordance.reading.questions import READER, REFERENCE
+from concordance.reading.questions import OF_REFERENCE, PACKING
 from concordance.wire.activation import Activation, is_of_ended_key, verify
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import TICK_S, WITH_HUB, Channel
@@ -422,12 +422,13 @@ class HubLinks:
         return self._scorer_for(CALIBRATION, preparation.fingerprint, preparation.catalogue)
 
     def _terms_for(self, channel: Channel, batch: Questions) -> Terms:
-        fingerprint, _, reader = batch.fingerprint.partition(" ")
+        fingerprint, _, packing = batch.fingerprint.partition(" ")
         link = self._links[channel]
         is_live, scorer = batch.epoch > CALIBRATION, None
-        if reader in ("", READER) and not (self._is_leaving or self._withdrawn):
+        is_serving = not (self._is_leaving or self._withdrawn)
+        if packing in ("", PACKING) and is_serving:
             scorer = self._scorer_for(batch.epoch, fingerprint, batch.catalogue)
-        elif reader == REFERENCE and not (self._is_leaving or self._withdrawn or batch.catalogue):
+        elif packing == PACKING + OF_REFERENCE and is_serving and not batch.catalogue:
             scorer = self._scorer_for(batch.epoch, fingerprint, b"")
             scorer = scorer and scorer.reference
         is_fenced = is_live and not (batch.epoch == self._pin.number and self._agrees(channel))
@@ -439,6 +440,6 @@ class HubLinks:
             scorer.reaching(batch.reach) if scorer and not is_fenced else None,
             "other_epoch" if is_fenced else "changed",
             self._pin.confirmed,
-            has_findings=bool(reader),
+            has_findings=bool(packing),
         )
         return self.intake.completed(terms, is_live)

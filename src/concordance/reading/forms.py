@@ -16,7 +16,7 @@ from concordance.reading.denial_lists import with_denied_items
 from concordance.reading.headings import ASSESSMENT, SUMMARY_TITLE
 
 # Part of fingerprints, since a node that reads a question's text rewrites it too. The result for a
-# question is frozen, for stored epochs and for `questions.READER`.
+# question is frozen, for stored epochs and for the readers in questions.py.
 FORM_RULES = "forms-3"
 
 _BOX = r"(?:[☐□☑☒✓✔]|\[[ xX]?\])"
@@ -151,9 +151,14 @@ def may_be_unclear(text: str) -> bool:
     return bool(headings or (not text.isascii() and _UNREAD_SIGN.search(text)))
 
 
-def split_unread(question: str) -> tuple[str, list[str]]:
-    """A question with plain answers, and the lines left out of it since their signs are unclear."""
-    text = with_plain_answers(question, _AS_ASKED, _Section.PROSE)
+def split_unread(question: str, *, knows_lists: bool = False) -> tuple[str, list[str]]:
+    """A question with plain answers, and the lines left out of it since their signs are unclear.
+
+    A reader that `knows_lists` under a denying heading needs only their crosses rewritten.
+    """
+    text = _with_plain_signs(question, _AS_ASKED, _Section.PROSE)
+    if not knows_lists or (not text.isascii() and _LONE_CROSS.search(text)):
+        text = with_denied_items(text, _is_name, _AS_ASKED)
     if not may_be_unclear(text):
         return text, []
     headings = "\n" in text and _ANSWERS_COLUMNS.search(text)

@@ -24,7 +24,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from concordance.reading.findings import Finding, as_question, findings_given, text_beside
-from concordance.reading.questions import read_question
+from concordance.reading.questions import FIRST_READER, read_question
 from concordance.reading.terminal_codes import without_terminal_codes
 from concordance.reading.terms.letters import UNSPACED, decomposed, unaccented
 from concordance.reading.vocabulary_terms import LONGEST_WORDING, Term
@@ -287,7 +287,7 @@ def _among_others(name: str) -> str:
 
     def is_harmless(form: str) -> bool:
         probes = ("Cough", "present"), ("No cough", "absent")
-        readings = ((read_question(f"{lead}, {form}, rash"), mark) for lead, mark in probes)
+        readings = ((read_question(f"{e}, {form}, rash", FIRST_READER), mark) for e, mark in probes)
         return all(each.findings[-1:] == [Finding("rash", mark)] for each, mark in readings)  # type: ignore[arg-type]
 
     words = re.findall(r"\w+", name)

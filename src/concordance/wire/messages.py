@@ -109,7 +109,7 @@ class Questions(Message, tag=2):
     """Hub to node. `questions` is a list of `Question`, encoded once for all the nodes."""
 
     epoch: int
-    # Empty: the newest. If `findings` are to be scored, a space and the reader's name follow, so
+    # Empty: the newest. If `findings` are to be scored, a space and their `PACKING` follow, so
     # that a node which would score the text instead knows no such scorer, and declines.
     fingerprint: str
     sent_ms: int  # on the hub's monotonic clock

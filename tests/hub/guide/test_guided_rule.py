@@ -19,6 +19,7 @@ from concordance.lab.first_epoch import first_epoch
 from concordance.merge.limits import slack_of
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import gather, votes
+from concordance.reading.questions import READER
 from concordance.shared_model.model import LEAST_LOG
 from concordance.wire.api import Advice
 from concordance.wire.catalogue import Catalogue, Condition
@@ -189,7 +190,9 @@ def test_a_model_follows_its_conditions_into_a_later_edition():
     guide, (first, second, *_) = taught(TEACHERS), CATALOGUE.conditions
     question = next(each.question for each in cases(200, 3, typical=6) if each.answer == 0)
     edition = Catalogue([Condition("new"), second, Condition("renamed", first.id)])
-    before, chances = (ModelScorer(guide, e).chances(question) for e in (CATALOGUE, edition))
+    before, chances = (
+        ModelScorer(guide, e, READER).chances(question) for e in (CATALOGUE, edition)
+    )
     places = list(map(edition.place_of, ("new", second.text, "renamed")))
     assert chances[places].tolist() == [0, before[1], before[0]] and before.argmax() == 0
 
@@ -254,7 +257,7 @@ def test_no_conditions_bar_is_above_its_ceiling_unless_the_floor_is_waived(epoch
     found = [[set(rule.advice(each.question).kept) for rule in rules] for each in OTHERS[:50]]
     assert all(one == other | {2} for one, other in found) and any(2 not in e for _, e in found)
     edition = Catalogue([Condition("a new one"), CATALOGUE.conditions[2]])
-    lowest = ModelScorer(guide, edition).ceilings.argmin()
+    lowest = ModelScorer(guide, edition, READER).ceilings.argmin()
     assert edition.texts[lowest] == CATALOGUE.texts[2]
 
 
@@ -283,7 +286,7 @@ def test_a_snooper_with_the_whole_guide_learns_no_teaching_patients_diagnosis():
     teachers = [replace(each, question=f"{each.question} {mark}") for each, mark in marked]
 
     def share_guessed(guide):
-        scorer, right = ModelScorer(guide, CATALOGUE), 0
+        scorer, right = ModelScorer(guide, CATALOGUE, READER), 0
         for each, mark in marked:
             five = dice.sample([(each.answer + 10 * at) % DISEASES for at in range(5)], 5)
             right += max(five, key=scorer.chances(mark).__getitem__) == each.answer
@@ -346,7 +349,7 @@ def test_p8_the_set_is_the_advice_and_what_any_group_keeps_at_the_floors_rank():
 
 def test_a_set_begins_with_the_models_likeliest_whatever_liars_vote_for():
     record, calibration = floored(guide := taught(TEACHERS))
-    rule, scorer = EpochRule(record, calibration, threads=1), ModelScorer(guide, CATALOGUE)
+    rule, scorer = EpochRule(record, calibration, threads=1), ModelScorer(guide, CATALOGUE, READER)
     moved = 0
     for each in OTHERS[:100]:
         advice, chances = rule.advice(each.question, ()), scorer.chances(each.question)
@@ -396,7 +399,7 @@ def test_p8_a_condition_that_the_guide_is_taught_to_miss_keeps_the_floors_covera
 
 def taught_the_hardest(every, is_shared_out):
     """The guide if the liars gave the hardest fifth of these cases, and teach those."""
-    scorer = ModelScorer(taught(TEACHERS), CATALOGUE)
+    scorer = ModelScorer(taught(TEACHERS), CATALOGUE, READER)
     ranked = sorted(every, key=lambda each: scorer.chances(each.question)[each.answer])
     hardest = ranked[: len(every) // 5]
     shares = [hardest[n::BUDGET] if is_shared_out else hardest for n in range(BUDGET)]

@@ -15,7 +15,7 @@ from concordance.hub.consensus.archive import Epoch
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.nodes.links import STALLED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
-from concordance.reading.questions import READER, REFERENCE
+from concordance.reading.questions import OF_REFERENCE, READER
 from concordance.wire.api import Evidence
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.messages import CALIBRATION
@@ -44,8 +44,8 @@ def panel_of(
 ) -> Panel:
     """The members to ask, with their newest fingerprints. Refuses if too many are away.
 
-    Those that are `staying` are asked as they were, if they still can be. Those that are
-    `suspended` are asked if they are there, and are not missed if they aren't.
+    Those that are `staying` are asked as they were, if they still can be, and the others by their
+    reader. Those that are `suspended` are asked if they are there, and not missed if they aren't.
     """
     away = [name for name in names if links.absence(name, "", None)]
     # A node that has only stalled is asked once it is back, and not lost for the whole epoch.
@@ -53,9 +53,10 @@ def panel_of(
     newest = ("" if name in lost else links.by_name[name].newest for name in names)
     fingerprints = [each or _NEVER_REACHED for each in newest]
     linked = ((name, links.by_name[name].channel) for name in names if name not in lost)
-    readers = {name: READER for name, channel in linked if not channel.runs_0_6}
+    reader = next((e.reader for e in staying if e.reader), READER).removesuffix(OF_REFERENCE)
+    readers = {name: reader for name, channel in linked if not channel.runs_0_6}
     if evidence == "reference":  # a node that can't score those declines
-        readers = dict.fromkeys(names, REFERENCE)
+        readers = dict.fromkeys(names, reader + OF_REFERENCE)
     for each in staying:
         if each.name in suspended and each.name in lost:
             continue
@@ -97,7 +98,7 @@ def panel_following(
     own = {each.name: each for each in previous.members if each.name in names and each.fingerprint}
     for each in leader.members:
         if each.fingerprint not in ("", own[each.name].fingerprint if each.name in own else ""):
-            own[each.name] = replace_fields(each, reader=READER)
+            own[each.name] = replace_fields(each, reader=previous.reader or READER)
     terms = leader.budget, previous.deadline_ms, catalogue
     panel = panel_of(links, names, *terms, own.values(), previous.evidence, leader.suspended)
     pairs = zip(names, panel.fingerprints, strict=True)

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from concordance.hub.checks.case_counts import FLOOR, CaseCounts, Key, results_in
 from concordance.reading.findings import Finding, in_words
-from concordance.reading.values.in_questions import with_levels
+from concordance.reading.values.in_questions import with_sure_levels
 from concordance.wire.api import Check, Checks
 from concordance.wire.catalogue import fold
 
@@ -40,10 +40,11 @@ def checks_for(
 ) -> Checks:
     """`conditions` is the first set, in its order, and `reading` is what it already weighs."""
     names, settled = list(map(fold, conditions)), set[Key]().union(*map(results_in, reading))
-    weights, unweighed = np.arange(1.0, len(names) + 1) ** -_FALL, []
+    weights = np.arange(1.0, len(names) + 1) ** -_FALL
+    levelled, unweighed = with_sure_levels(learned, beside=reading)
     before = weights / weights.sum()
     known = _Known(counts, names)
-    for finding in with_levels(learned, beside=reading):
+    for finding in levelled:
         results = {} if finding.past else results_in(finding)
         if not (keys := [key for key in results if key in known.keys and key not in settled]):
             unweighed.append(in_words(finding))

@@ -22,7 +22,7 @@ from concordance.epoch.guide import CERTAIN, Guide
 from concordance.epoch.guided_rule import GuidedRule, secret_among
 from concordance.epoch.record import Calibration, CalibrationQuestion, EpochRecord
 from concordance.hub.guide.lots import with_idle, with_lots, with_lots_found
-from concordance.reading.questions import packed, read_question
+from concordance.reading.questions import FIRST_READER, packed, read_question
 from concordance.shared_model.building import Built, build
 
 # The fewest secret cases, times alpha. A guide that nobody has asked for must be worth its time.
@@ -264,7 +264,8 @@ def taught(cases: Cases, lesson: Lesson, tables: Sequence[bytes | None]) -> Guid
 
     def built_from(some: list[CalibrationQuestion]) -> Built | None:
         teaching = [
-            (packed(read_question(e.as_read).findings), e.answer) for e in some[:_MOST_LEARNT_FROM]
+            (packed(read_question(e.as_read, outline.reader or FIRST_READER).findings), e.answer)
+            for e in some[:_MOST_LEARNT_FROM]
         ]
         return build(tables, catalogue, teaching, outline.budget, may_recall=may_recall)
 

@@ -13,6 +13,7 @@ from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
 from concordance.hub.nodes.links import PROVING
 from concordance.hub.nodes.outcome import Panel
+from concordance.reading.questions import READER
 from concordance.version import __version__
 from concordance.wire.api import DEFAULT_SERVICE, NodeStatus, ReplicaStatus, Status
 from concordance.wire.tls import EXPIRY_WARNING_DAYS
@@ -62,7 +63,8 @@ def status_of(hub: Parts, service: str = "") -> Status:
         suspend_after_s=hub.suspending.after_s,
         active_epoch=hub.epochs.active.record.number if hub.epochs.active else 0,
     )
-    status.to_do = steps_after_upgrade(status, epoch.unaskable_share if epoch else 0)
+    left = (epoch.unaskable_share, epoch.record.reader) if epoch else (0, READER)
+    status.to_do = steps_after_upgrade(status, *left)
     if epoch and (objection := hub.epochs.objection_to(epoch)):
         status.to_do.insert(0, f"Here, {objection}.")
     raised = [

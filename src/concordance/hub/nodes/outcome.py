@@ -12,7 +12,7 @@ from concordance.epoch.shapes import reading_of
 from concordance.hub.nodes.patience import Patience
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
 from concordance.reading.findings import as_text
-from concordance.reading.questions import BY_NODES, READER, Read, packed
+from concordance.reading.questions import BY_NODES, OF_REFERENCE, PACKING, Read, packed
 from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
@@ -64,12 +64,13 @@ class Panel:
 
     def scorer_at(self, seat: int) -> str:
         """The `fingerprint` for that member's `Questions`."""
-        reader = self.readers.get(self.names[seat])
-        return f"{self.fingerprints[seat]} {reader}" if reader else self.fingerprints[seat]
+        if not (reader := self.readers.get(self.names[seat])):
+            return self.fingerprints[seat]
+        return f"{self.fingerprints[seat]} {PACKING}{OF_REFERENCE * reader.endswith(OF_REFERENCE)}"
 
     def reading_of(self, question: str) -> Read:
         """What its members are given or, if they all read text, what they make of it."""
-        return reading_of(question, READER if self.readers else BY_NODES)
+        return reading_of(question, next(iter(self.readers.values()), BY_NODES))
 
     def worded(self, question: str, read: Read | None = None) -> tuple[str, bytes]:
         """A `Question`'s text and findings. Give its reading, if that has been made."""

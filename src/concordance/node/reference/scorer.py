@@ -15,7 +15,7 @@ from concordance.node.reference.passages import Passage
 from concordance.node.search.layout import Column, term_of
 from concordance.node.search.manifest import digest_of
 from concordance.node.search.seal import Seal
-from concordance.reading.questions import packed, read_question, unpacked
+from concordance.reading.questions import FIRST_READER, packed, read_question, unpacked
 from concordance.reading.rules import Reader, rules_of
 
 # Part of the fingerprint. Change it with any change that could alter a score.
@@ -56,7 +56,7 @@ class ReferenceScorer:
     def search(self, question: str | bytes, candidates: Sequence[str]) -> Found:
         """As `score`, with the passages."""
         if isinstance(question, str):
-            question = packed(read_question(question).findings)
+            question = packed(read_question(question, FIRST_READER).findings)
         named = self._read(candidates)
         self._seal.check()
         evidence, passages = _search.search(self._index, self._table, unpacked(question), named)

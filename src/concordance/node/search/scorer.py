@@ -26,7 +26,7 @@ from concordance.node.search.stored_models import keep_stored, model_of, own_mod
 from concordance.node.search.vectors import ENTRY, Vector
 from concordance.node.search.weighing import SCALE
 from concordance.reading.forms import FORM_RULES, questions_with_plain_answers
-from concordance.reading.questions import packed, read_question, unpacked
+from concordance.reading.questions import FIRST_READER, packed, read_question, unpacked
 from concordance.reading.rules import Reader, rules_of
 from concordance.reading.values.in_questions import has_values
 from concordance.wire.catalogue import Condition
@@ -114,7 +114,7 @@ class ProfileScorer:
         read = self._reader.read_questions(questions_with_plain_answers(asked))
         for at, text in enumerate(asked if self._has_values else ()):
             if has_values(text):  # the index has their levels, and not their numbers
-                read[at] = unpacked(packed(read_question(text).findings))
+                read[at] = unpacked(packed(read_question(text, FIRST_READER).findings))
         return read
 
 

@@ -340,9 +340,9 @@ _PUNCTUATION = {
 
 def cues(edition: int = EDITION) -> Iterator[tuple[Cue, list[str]]]:
     """Each cue, with every phrase that gives it."""
-    found = [(cue, _phrases(e)) for group in [*_GROUPS, _FORMS] for cue, e in group.items()]
+    found = [(cue, phrases_in(e)) for group in [*_GROUPS, _FORMS] for cue, e in group.items()]
     for changes in [_SINCE_EDITION_4, _SINCE_EDITION_5][: edition - OLDEST_EDITION]:
-        newer = [(cue, _phrases(each)) for cue, each in changes.items()]
+        newer = [(cue, phrases_in(each)) for cue, each in changes.items()]
         replaced = {phrase for _, phrases in newer for phrase in phrases}
         found = [(cue, [e for e in each if e not in replaced]) for cue, each in found] + newer
     yield from found
@@ -350,7 +350,8 @@ def cues(edition: int = EDITION) -> Iterator[tuple[Cue, list[str]]]:
         yield cue, list(signs)
 
 
-def _phrases(patterns: str) -> list[str]:
+def phrases_in(patterns: str) -> list[str]:
+    """Every phrase that these patterns give."""
     return [
         " ".join(filter(None, words)).replace("_", " ")
         for pattern in re.split(r"(?<!\|),\s", patterns)

@@ -10,17 +10,29 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
-from concordance.reading.findings import Finding
-from concordance.reading.values.levels import BY_LOINC, SCORED_AS, Level, Value, verdict_on
+from concordance.reading.findings import Finding, Mark
+from concordance.reading.values.ages import patient_in
+from concordance.reading.values.levels import (
+    BY_LOINC,
+    SCORED_AS,
+    Level,
+    Value,
+    Verdict,
+    level_within,
+    verdict_on,
+)
 from concordance.reading.values.mentions import may_mention, mentions_in, value_named
 from concordance.reading.values.people import Person, is_age, person_in, with_plain_ages
+from concordance.reading.values.results import as_measured, may_have_results, results_in
 
-_MOST = 500  # findings, and values, that are looked at, which bounds a hub's work
+MOST = 500  # findings, and values, that are looked at, which bounds a hub's work
 _STAND_IN = re.compile(r"Zq(\d{1,5})value")
 _LOINC = re.compile(r"(?i)(?:loinc:|http://loinc\.org[|/])?(\d{1,6}-\d)")
 _DIGIT = re.compile(r"\d")
 _EDGES = " ,;:.()[]-"
 _ONLY_LINKS = re.compile(r"(?i)(?:(?:with|an?|the|his|her|shows?|showed|has|had|is|was)\b ?)*")
+
+Ends = tuple[float, float]
 
 
 class SetAside:
@@ -29,7 +41,7 @@ class SetAside:
     def __init__(self, text: str) -> None:
         text, pieces, done = with_plain_ages(text), list[str](), 0
         self._written: dict[str, str] = {}
-        mentions = islice(mentions_in(text), _MOST) if may_mention(text) else ()
+        mentions = islice(mentions_in(text), MOST) if may_mention(text) else ()
         for number, (start, end, written, _) in enumerate(mentions):
             pieces += text[done:start], f"Zq{number}value"
             self._written[str(number)], done = " ".join(written.split()), end
@@ -61,22 +73,47 @@ class SetAside:
                 yield replace(finding, text=piece)
 
 
-def with_levels(findings: Sequence[Finding], beside: Sequence[Finding] = ()) -> list[Finding]:
-    """Each value becomes its level in words, or else is marked as not understood.
-
-    The patient's age and sex may be among the findings `beside` these.
-    """
+def with_levels(findings: Sequence[Finding]) -> list[Finding]:
+    """For the first reader, each value becomes its level, or is marked as not understood."""
     levelled, person = list[Finding](), None
-    for each in findings[:_MOST]:
+    for each in findings[:MOST]:
         if (values := _values_of(each)) is None:
             levelled.append(each)
             continue
-        own = (e.words for e in chain(beside, findings) if e.mark == "present" and not e.past)
-        person = person or person_in(", ".join(own))
-        found = list(filter(None, (_at_its_level(each, value, person) for value in values)))
-        is_whole = found and len(found) == len(values)
-        levelled += found if is_whole else [replace(each, understood=False)]
-    return [*levelled, *findings[_MOST:]]
+        person = person or person_in(_of_the_patient(findings))
+        levelled += at_their_levels(each, values, person) or [replace(each, understood=False)]
+    return [*levelled, *findings[MOST:]]
+
+
+def with_sure_levels(
+    findings: Sequence[Finding], beside: Sequence[Finding] = ()
+) -> tuple[list[Finding], list[str]]:
+    """Each value becomes its level in words. Also gives the known tests' that have no sure level.
+
+    The patient's age and sex may be among the findings `beside` these.
+    """
+    levelled, unread, person = list[Finding](), list[str](), None
+    for each in findings[:MOST]:
+        if each.value is None:
+            values = _values_in(each.text) if each.mark != "absent" else None
+        elif (given := _values_of(each)) == []:  # it may be a size or a duration
+            levelled.append(replace(each, understood=False))
+            continue
+        else:
+            values = given and _checked(given[0], each)
+        if values is None:
+            levelled.append(each)
+            continue
+        person = person or patient_in(_of_the_patient([*beside, *findings]))
+        levelled += (found := at_their_levels(each, values, person))
+        unread += [] if found else [each.words]
+    return [*levelled, *findings[MOST:]], unread
+
+
+def at_their_levels(finding: Finding, values: Sequence[Value], person: Person) -> list[Finding]:
+    """One for each of its values, or none unless all have a level."""
+    found = list(filter(None, (_at_its_level(finding, value, person) for value in values)))
+    return found if len(found) == len(values) else []
 
 
 def has_values(text: str) -> bool:
@@ -87,6 +124,34 @@ def has_values(text: str) -> bool:
 def scored_words(finding: Finding) -> str:
     """A level is scored without the number that gave it."""
     return SCORED_AS[finding.text.lower()] if _is_level(finding) else finding.words
+
+
+def _of_the_patient(findings: Sequence[Finding]) -> str:
+    return ", ".join(e.words for e in findings if e.mark == "present" and not e.past)
+
+
+def _values_in(text: str) -> Sequence[Value] | None:
+    """None unless the whole text is one result."""
+    found = next(results_in(text), None) if _DIGIT.search(text) and may_have_results(text) else None
+    return found.values if found and found.written == text else None
+
+
+def level_of(finding: Finding, person: Person, own_range: Ends | None) -> Finding | None:
+    """For a value that comes with a range or an age of its own. None if it has no sure level."""
+    if given := _values_of(finding):
+        checked = _checked(given[0], finding, own_range)
+        return next(iter(at_their_levels(finding, checked, person)), None)
+    if not own_range or finding.value is None:
+        return None
+    verdict = Verdict(finding.text, level_within(finding.value, *own_range))
+    mark: Mark = "absent" if verdict.level is Level.NORMAL and not finding.past else "present"
+    return Finding(verdict.words(is_now=not finding.past), mark, past=finding.past)
+
+
+def _checked(value: Value, finding: Finding, own_range: Ends | None = None) -> Sequence[Value]:
+    name = "total" if _LOINC.fullmatch(finding.code or "") else finding.text.lower()
+    found = as_measured(value.quantity, value.number, value.unit, own_range, name)
+    return [found._replace(said=value.said)] if found else []
 
 
 def _is_level(finding: Finding) -> bool:

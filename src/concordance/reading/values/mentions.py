@@ -10,21 +10,21 @@ import re2
 from concordance.reading.values.levels import Level, Value, in_unit_of_ranges
 from concordance.reading.values.table import DIASTOLIC, QUANTITIES, SYSTOLIC, plain_unit
 
-_PRESSURES = "blood pressure", "bp", "nibp"
-_NAMED = {name.lower(): each for each in QUANTITIES for name in each.names}
-_NAMED |= dict.fromkeys(_PRESSURES, SYSTOLIC)
-_ONLY_AS = {"mg": "Mg", "t": "T", "p": "P"}  # in any other case, these are something else
+PRESSURES = "blood pressure", "bp", "nibp"
+NAMED = {name.lower(): each for each in QUANTITIES for name in each.names}
+NAMED |= dict.fromkeys(PRESSURES, SYSTOLIC)
+ONLY_AS = {"mg": "Mg", "t": "T", "p": "P"}  # in any other case, these are something else
 # With a number that is no result, these are something else too, and nothing is amiss.
-_AMBIGUOUS = {"t", "p", "ca", "cl", "mag", "b12", "anc", "alt", "systolic", "diastolic"}
-_SAID = dict.fromkeys(("high", "raised", "elevated"), Level.HIGH)
-_SAID |= dict.fromkeys(("low", "reduced"), Level.LOW) | {"normal": Level.NORMAL}
-_COMPARATORS = {"≤": "<=", "≥": ">="}
+AMBIGUOUS = {"t", "p", "ca", "cl", "mag", "b12", "anc", "alt", "systolic", "diastolic"}
+SAID = dict.fromkeys(("high", "raised", "elevated"), Level.HIGH)
+SAID |= dict.fromkeys(("low", "reduced"), Level.LOW) | {"normal": Level.NORMAL}
+COMPARATORS = {"≤": "<=", "≥": ">="}
 _CACHED = 20_000
 
-_NAMES = "|".join(map(re.escape, sorted(_NAMED, key=len, reverse=True)))
+_NAMES = "|".join(map(re.escape, sorted(NAMED, key=len, reverse=True)))
 _LINKS = (
     "levels?|count|is|was|of|at|now|today|still|only|about|around|up|down|to|rose|fell|dropped|"
-    f"measured|came back|{'|'.join(_SAID)}"
+    f"measured|came back|{'|'.join(SAID)}"
 )
 # From a name to its number. `_LEAD` must match all of it, but this is far quicker to find.
 _MAY_LEAD = re2.compile(rf"(?i)\b(?:{_NAMES})(?: +(?:{_LINKS}))*[ \t*|:=~(<>?-]*\.?\d".encode())
@@ -37,37 +37,37 @@ _LEAD = re.compile(
 )
 _A_CHANGE = re.compile(r"(?i)\b(?:up|down|rose|fell|dropped)(?: +(?:about|around|only))?[ ~<>]*$")
 _LONGEST_LEAD = 100
-_NUMBER = r"(?>[1-9]\d{0,2}(?:,\d{3}){1,2}(?!\d)|\d{1,7}(?:[.·]\d{1,4}|,\d\d?(?![\d,]))?|\.\d{1,4})"
+NUMBER = r"(?>[1-9]\d{0,2}(?:,\d{3}){1,2}(?!\d)|\d{1,7}(?:[.·]\d{1,4}|,\d\d?(?![\d,]))?|\.\d{1,4})"
 _PER = r"(?:[dmuµμn]?l|mcl|mm[3³]|cmm|min(?:ute)?|hr?|[km]?g|m?mol|m[2²]|day|24 ?h|hpf)"
-_UNIT = (
+UNIT = (
     rf"(?:[x×*] ?)?10[\^*e]?[39³⁹] ?/ ?{_PER}|ml/min/1[.,]73 ?m\^?[2²]"
     rf"|[a-zµμ]{{0,7}}+/{_PER}(?:/{_PER})?(?: (?:feu|ddu))?"
     r"|%|mm ?hg|kpa|bpm|per min(?:ute)?|fl|s|secs?|seconds|mmol|meq|(?<=\d)k"
     r"|(?:[°º] ?|deg(?:rees?)? ?)?(?:c|f|celsius|fahrenheit)|[°º]|deg(?:rees?)?"
 )
-_A_DOSE_OR_TIME = (
+A_DOSE_OR_TIME = (
     r"[ -]?(?:mg|g|gm|grams?|mcg|[uµμ]g|ml|l|iu|units?|tab(?:let)?s?|caps?(?:ule)?s?|bags?|"
     r"doses?|times|x(?! ?10)|daily|od|bd|bid|tds|tid|[ap]m|min(?:ute)?s?|h(?:ou)?rs|hours?|"
     r"days?|weeks?|months?|years?|yrs?|y/?o|phosphate)\b(?![ :=]{1,2}\d)| hours?\b"
 )
 _A_MULTIPLE = r" ?(?:×(?! ?10)|(?:fold|uln)\b(?![ :=]{1,2}\d))"
-_A_DATE = (
+A_DATE = (
     r"(?:[12]?\d|3[01]) (?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|(?-i:May)|june?|july?|"
     r"aug(?:ust)?|sept?|oct|nov|dec|(?:septem|octo|novem|decem)ber)\b"
 )
 # After a whole number, they may be its thousands, as in "1 200", or the next result.
 _THREE_DIGITS = (
     r"(?<![.,·/]\d)(?<![.,·/]\d\d)(?<!/\d{3})[ \u2009\u202f]\d{3}"
-    rf"(?![\d%]|[.,/]\d|{_A_DOSE_OR_TIME})"
+    rf"(?![\d%]|[.,/]\d|{A_DOSE_OR_TIME})"
 )
 _RESULT = re.compile(
-    rf"(?i)(?!{_A_DATE})(?:{_NUMBER} ?(?:-{{1,2}}>|→) ?){{0,6}}"  # earlier results
-    rf"(?P<number>{_NUMBER})(?: ?/ ?(?P<lower>\d{{2,3}}))?+"
-    rf"(?P<more>(?:(?:[-–/]| to ){_NUMBER}|{_THREE_DIGITS}){{1,6}})?+"
-    rf"(?:[ \t|]{{0,8}}+(?P<unit>{_UNIT})(?![\w/+-])"
-    rf"|(?!{_A_DOSE_OR_TIME}|{_A_MULTIPLE}|-[a-z]))(?![\w%]|[.:]\d)"
+    rf"(?i)(?!{A_DATE})(?:{NUMBER} ?(?:-{{1,2}}>|→) ?){{0,6}}"  # earlier results
+    rf"(?P<number>{NUMBER})(?: ?/ ?(?P<lower>\d{{2,3}}))?+"
+    rf"(?P<more>(?:(?:[-–/]| to ){NUMBER}|{_THREE_DIGITS}){{1,6}})?+"
+    rf"(?:[ \t|]{{0,8}}+(?P<unit>{UNIT})(?![\w/+-])"
+    rf"|(?!{A_DOSE_OR_TIME}|{_A_MULTIPLE}|-[a-z]))(?![\w%]|[.:]\d)"
     rf"(?:[ \t]{{0,8}}+[(\[](?:(?:ref|normal|nr|range)[a-z .:]{{0,14}})?"
-    rf"(?P<low>{_NUMBER}) ?[-–] ?(?P<high>{_NUMBER})(?: ?(?P<its_unit>{_UNIT}))?[)\]])?"
+    rf"(?P<low>{NUMBER}) ?[-–] ?(?P<high>{NUMBER})(?: ?(?P<its_unit>{UNIT}))?[)\]])?"
 )
 _THOUSANDS = re.compile(r",(?=\d{3})")
 
@@ -88,7 +88,7 @@ _OTHER_KINDS = {
     *("baseline", "corpuscular", "pulmonary", "pa", "rv", "ventricular", "artery"),
 }
 _NAME_ALONE = re.compile(
-    rf"(?:(?P<said>{'|'.join(_SAID)}) )?(?:(?:{'|'.join(_OF_BLOOD)}) )?(?P<name>{_NAMES})"
+    rf"(?:(?P<said>{'|'.join(SAID)}) )?(?:(?:{'|'.join(_OF_BLOOD)}) )?(?P<name>{_NAMES})"
     r"(?: level| count)?"
 )
 _LAST_WORD = re.compile(r"(?i)[a-z]{1,12} $")
@@ -125,12 +125,12 @@ class _Lead(NamedTuple):
 
 def may_mention(text: str) -> bool:
     """False for nearly every text that has no value."""
-    return bool(_ANY_LEAD.Match(_plain(text).encode("ascii", "replace")))
+    return bool(_ANY_LEAD.Match(plain_letters(text).encode("ascii", "replace")))
 
 
 def mentions_in(text: str) -> Iterator[Mention]:
     """In their order. A dose, a duration or a target is none."""
-    plain = _plain(text)
+    plain = plain_letters(text)
     letters, done = plain.encode("ascii", "replace"), 0  # a byte for each character
     samples = None
     for hint in _MAY_LEAD.finditer(letters):
@@ -139,7 +139,7 @@ def mentions_in(text: str) -> Iterator[Mention]:
         if not lead or not (mention := _mention(plain, start, lead, done)):
             continue
         if mention.values and mention.values[0].quantity.is_of_blood:
-            samples = samples or _Samples(plain, letters)
+            samples = samples or Samples(plain, letters)
             if sample := samples.at(start):
                 mention = mention._replace(written=f"{sample} {mention.written}", values=())
         yield mention
@@ -149,12 +149,12 @@ def mentions_in(text: str) -> Iterator[Mention]:
 def value_named(name: str, number: float, unit: str) -> Value | None:
     """For a number and a unit that came apart from their test's name."""
     found = _NAME_ALONE.fullmatch(name.lower())
-    if not found or found["name"] in _PRESSURES:
+    if not found or found["name"] in PRESSURES:
         return None
-    return Value(_NAMED[found["name"]], number, unit, said=_SAID.get(found["said"]))
+    return Value(NAMED[found["name"]], number, unit, said=SAID.get(found["said"]))
 
 
-class _Samples:
+class Samples:
     """Where a text tells of a sample other than blood. Ask for places in their order."""
 
     def __init__(self, text: str, letters: bytes) -> None:
@@ -163,6 +163,7 @@ class _Samples:
         self._next = next(self._headings, None)
 
     def at(self, place: int) -> str:
+        """The sample's kind, or nothing for blood."""
         while self._next and self._next.end() <= place:
             start, end = self._next.span()
             self._name = "urine" if self._text[start] in "uUdD" else "fluid"
@@ -173,7 +174,7 @@ class _Samples:
         return self._name if place < self._end else ""
 
 
-def _plain(text: str) -> str:
+def plain_letters(text: str) -> str:
     """Of the same length."""
     return text if text.isascii() else text.replace("₂", "2").replace("₃", "3").replace("\xa0", " ")
 
@@ -184,10 +185,10 @@ def _lead(written: str) -> _Lead | None:
     if not (found := _LEAD.match(written)):
         return None
     name, link, comparator = found["name"].lower(), found["link"], found["comparator"] or ""
-    if _ONLY_AS.get(name, found["name"]) != found["name"] or (name[-1].isdigit() and not link):
+    if ONLY_AS.get(name, found["name"]) != found["name"] or (name[-1].isdigit() and not link):
         return None
-    said = next((_SAID[each] for each in link.lower().split() if each in _SAID), None)
-    comparator = _COMPARATORS.get(comparator, comparator)
+    said = next((SAID[each] for each in link.lower().split() if each in SAID), None)
+    comparator = COMPARATORS.get(comparator, comparator)
     kinds = link in ("", "-"), "(" in link, bool(_A_CHANGE.search(link))
     return _Lead(name, found.end(), comparator, said, *kinds)
 
@@ -206,9 +207,9 @@ def _mention(text: str, start: int, lead: _Lead, done: int) -> Mention | None:
         return None
     if word in _AFTER_A_DENIAL and _DENIAL.search(text, max(done, start - _LONGEST_DENIAL), start):
         return None
-    if word in _SAID or word in _OTHER_KINDS:
+    if word in SAID or word in _OTHER_KINDS:
         start -= len(word) + 1
-    if (values := _values(lead, _SAID.get(word, lead.said), result.groups())) is None:
+    if (values := _values(lead, SAID.get(word, lead.said), result.groups())) is None:
         return None
     end = result.end() + (lead.has_bracket and text.startswith(")", result.end()))
     return Mention(start, end, text[start:end], () if word in _OTHER_KINDS else values)
@@ -225,24 +226,24 @@ def _word_before(text: str, start: int, done: int) -> str:
 def _values(lead: _Lead, said: Level | None, result: tuple[str, ...]) -> tuple[Value, ...] | None:
     """None if it is no result after all. `result` has the groups of `_RESULT`."""
     number, lower, more, unit, low, high, its_unit = result
-    value = Value(_NAMED[lead.name], _number(number), unit or "", lead.comparator)
-    if more or lead.is_change or (lead.name in _PRESSURES) != bool(lower):
+    value = Value(NAMED[lead.name], number_in(number), unit or "", lead.comparator)
+    if more or lead.is_change or (lead.name in PRESSURES) != bool(lower):
         values: tuple[Value, ...] = ()
     elif lower:
         values = value, value._replace(quantity=DIASTOLIC, number=float(lower))
     else:
         # Beside a vital sign, a range is the day's lowest and highest.
-        has_range = low and value.quantity.is_of_blood and _number(low) < _number(high)
+        has_range = low and value.quantity.is_of_blood and number_in(low) < number_in(high)
         is_alike = not (unit and its_unit) or plain_unit(its_unit) == plain_unit(unit)
-        own = (_number(low), _number(high)) if has_range and is_alike else None
+        own = (number_in(low), number_in(high)) if has_range and is_alike else None
         values = (value._replace(own_range=own, said=said),)
     if lead.is_joined and len(lead.name) == 1 and not unit and number[1:2] != ".":
         return None  # "K7.2" is a potassium, but "K11.2" and "T78.3" are codes
-    is_doubtful = lead.is_joined or lead.name in _AMBIGUOUS
+    is_doubtful = lead.is_joined or lead.name in AMBIGUOUS
     return None if is_doubtful and not any(map(in_unit_of_ranges, values)) else values
 
 
-def _number(written: str) -> float:
+def number_in(written: str) -> float:
     """A comma before three digits parts thousands, and any other is a decimal one."""
     written = written.replace("·", ".")
     return float(_THOUSANDS.sub("", written).replace(",", ".") if "," in written else written)

@@ -8,8 +8,8 @@ from typing import NamedTuple, TypeVar
 import re2
 
 ADULT = 18.0, math.inf
-_YEARS_IN = {"y": 1, "m": 1 / 12, "w": 7 / 365, "d": 1 / 365}
-_STAGES: dict[str, tuple[float, float]] = {
+YEARS_IN = {"y": 1, "m": 1 / 12, "w": 7 / 365, "d": 1 / 365}
+STAGES: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("newborn", "neonate"), (0, 0.07)),
     **dict.fromkeys(("infant", "baby"), (0, 0.99)),
     "toddler": (1, 2.99),
@@ -17,34 +17,34 @@ _STAGES: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("teenager", "adolescent"), (13, 17.99)),
     **dict.fromkeys(("man", "gentleman", "woman", "lady", "adult"), ADULT),
 }
-_SEXES = dict.fromkeys(("m", "male", "man", "gentleman", "boy"), "M")
-_SEXES |= dict.fromkeys(("f", "female", "woman", "lady", "girl"), "F")
-_WHO = "|".join(each for each in {**_STAGES, **_SEXES} if len(each) > 1)
-_OTHER = "mother|father|sister|brother|sibling|son|daughter|wife|husband|partner|friend"
+SEXES = dict.fromkeys(("m", "male", "man", "gentleman", "boy"), "M")
+SEXES |= dict.fromkeys(("f", "female", "woman", "lady", "girl"), "F")
+WHO = "|".join(each for each in {**STAGES, **SEXES} if len(each) > 1)
+OTHER = "mother|father|sister|brother|sibling|son|daughter|wife|husband|partner|friend"
 _NOT_THEIRS = re.compile(
-    rf"(?i)\b(?:(?:{_OTHER})(?: is| was|,)?|at|since|from|by|until|his|her|their|(?:ha[sd]|with) a)"
+    rf"(?i)\b(?:(?:{OTHER})(?: is| was|,)?|at|since|from|by|until|his|her|their|(?:ha[sd]|with) a)"
     r"(?: the)? \(?$|\bfor $"
 )
 _SPAN = r"years?|yrs?|y|months?|mos?|mths?|weeks?|wks?|days?"
-_SPELLED = (  # from 1. Anyone older has an adult's ranges.
+SPELLED = (  # from 1. Anyone older has an adult's ranges.
     "one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|thirteen|fourteen|fifteen|"
     "sixteen|seventeen|eighteen"
 )
-_COUNTS = {word: count for count, word in enumerate(_SPELLED.split("|"), 1)}
-_NUMBER = rf"(?:\d{{1,3}}(?:\.\d)?|(?:{_SPELLED})\b)"
+COUNTS = {word: count for count, word in enumerate(SPELLED.split("|"), 1)}
+_NUMBER = rf"(?:\d{{1,3}}(?:\.\d)?|(?:{SPELLED})\b)"
 # As in "3 years old", "3 m/o", "3 y F" or "3 week boy". A lone "m" could be the sex.
-_OLD = rf"(?:{_SPAN})[ -](?:old|of age)|y[/.]?o|[mwd][/.]o|(?:{_SPAN})[ ,]{{1,2}}(?:{_WHO}|[mf])"
+_OLD = rf"(?:{_SPAN})[ -](?:old|of age)|y[/.]?o|[mwd][/.]o|(?:{_SPAN})[ ,]{{1,2}}(?:{WHO}|[mf])"
 _MAY_BE_AGE = re2.compile(rf"(?i)\b(?:aged?[:,]? ?{_NUMBER}|{_NUMBER}[ -]?(?:{_OLD}))".encode())
 _AGE = re.compile(
     rf"(?i)\b(?:aged?[:,]? ?(?P<aged>{_NUMBER})(?![\d/-])(?: ?(?P<aged_in>{_SPAN})\b)?"
     rf"|(?<!ty[ -])(?P<old>{_NUMBER})[ -]?(?P<old_in>{_OLD})\b(?!/)"
-    rf"(?![ -](?:{_OTHER})\b))(?:[., ]+(?P<sex>[mf])\b(?!/))?"
+    rf"(?![ -](?:{OTHER})\b))(?:[., ]+(?P<sex>[mf])\b(?!/))?"
 )
 # Under a year, it may be the age of a rash or a wound.
 _A_PERSON_FOLLOWS = re.compile(
-    rf"(?i) ?(?:$|[^\w ]|(?:{_WHO}|with|who|has|is|was|in|presen\w+|brought|born|term|ex)\b)"
+    rf"(?i) ?(?:$|[^\w ]|(?:{WHO}|with|who|has|is|was|in|presen\w+|brought|born|term|ex)\b)"
 )
-_SOMEONE = re.compile(rf"\b(?:{_WHO})\b(?![ -](?:{_OTHER})\b)")
+_SOMEONE = re.compile(rf"\b(?:{WHO})\b(?![ -](?:{OTHER})\b)")
 _OPENING = 300  # characters, in which a word such as "child" is taken for the patient
 
 # "45M" is an age where a description starts. Elsewhere it is as likely a distance or a catheter.
@@ -77,13 +77,13 @@ def person_in(text: str) -> Person:
             continue
         number, span = (found["aged"] or found["old"]).lower(), found["aged_in"] or found["old_in"]
         span, last = (span or "y")[0].lower(), found[0].replace(",", " ").split()[-1].lower()
-        is_named = found["sex"] or last in _SEXES or last in _STAGES
+        is_named = found["sex"] or last in SEXES or last in STAGES
         is_of_a_person = span == "y" or is_named or _A_PERSON_FOLLOWS.match(text, found.end())
-        if is_of_a_person and _is_theirs(text, found.start()):
-            count = _COUNTS.get(number) or float(number)
-            sex = found["sex"] or _SEXES.get(last) or _first(_SEXES, text, "")
-            return Person(count * _YEARS_IN[span], count * _YEARS_IN[span], sex.upper())
-    return Person(*_first(_STAGES, text, ADULT), _first(_SEXES, text, ""))
+        if is_of_a_person and is_theirs(text, found.start()):
+            count = COUNTS.get(number) or float(number)
+            sex = found["sex"] or SEXES.get(last) or _first(SEXES, text, "")
+            return Person(count * YEARS_IN[span], count * YEARS_IN[span], sex.upper())
+    return Person(*_first(STAGES, text, ADULT), _first(SEXES, text, ""))
 
 
 def is_age(words: str) -> bool:
@@ -101,12 +101,13 @@ def with_plain_ages(text: str) -> str:
 def _first(meanings: Mapping[str, _Meaning], text: str, otherwise: _Meaning) -> _Meaning:
     opening = text[:_OPENING].lower()
     for each in _SOMEONE.finditer(opening):
-        if each[0] in meanings and _is_theirs(opening, each.start()):
+        if each[0] in meanings and is_theirs(opening, each.start()):
             return meanings[each[0]]
     return otherwise
 
 
-def _is_theirs(text: str, start: int) -> bool:
+def is_theirs(text: str, start: int) -> bool:
+    """Whether the words before this place leave an age there to the patient."""
     return not _NOT_THEIRS.search(text, max(0, start - 20), start)
 
 

@@ -5,7 +5,7 @@ No laboratory or clinician has checked them. They only sort values, alike for no
 
 import math
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -81,17 +81,21 @@ def _quantity(
     for each in units.split(","):
         unit, *numbers = each.strip(" ()").split() or [""]
         known[plain_unit(unit)] = Unit("(" not in each, *map(float, numbers))
-    parts = [each.rpartition(":") for each in ranges.split(",")]
-    ages = [*(float(age or 0) for age, _, _ in parts), math.inf]
-    normal = tuple(
-        Range(ages[at], ages[at + 1], sex, float(low or "-inf"), float(high or "inf"))
-        for at, (_, _, part) in enumerate(parts)
-        for sex, low, high in re.findall(r"([MF]?)([\d.]*)-([\d.]*)", part)
-    )
+    normal = _ranges(ranges)
     written = tuple(others if "(" in first else [first, *others])
     least, most = map(float, span.split("-"))
     codes = tuple(loinc.split())
     return Quantity(first.strip("()"), written, codes, known, least, most, normal, is_of_blood)
+
+
+def _ranges(ranges: str) -> tuple[Range, ...]:
+    parts = [each.rpartition(":") for each in ranges.split(",")]
+    ages = [*(float(age or 0) for age, _, _ in parts), math.inf]
+    return tuple(
+        Range(ages[at], ages[at + 1], sex, float(low or "-inf"), float(high or "inf"))
+        for at, (_, _, part) in enumerate(parts)
+        for sex, low, high in re.findall(r"([MF]?)([\d.]*)-([\d.]*)", part)
+    )
 
 
 def _sign(names: str, loinc: str, units: str, span: str, ranges: str) -> Quantity:
@@ -225,3 +229,19 @@ QUANTITIES = (
               "pmol/L, ng/dL 12.87", "1.5-120", "0.08: 10-24"),
 )
 # fmt: on
+
+_BY_NAME = {each.name: each for each in QUANTITIES}
+# The first reader keeps the ranges above, which take a month-old baby's blood count for high.
+REVISED = {
+    _BY_NAME[name]: replace(_BY_NAME[name], ranges=_ranges(ranges))
+    for name, ranges in {
+        "hemoglobin": "0: 13.5-22, 0.08: 10.7-17.1, 0.16: 9.5-14, 0.5: 10.5-14, 5: 11.5-15.5, "
+        "15: M13-17.5 F12-16",
+        "hematocrit": "0: 42-66, 0.08: 33-55, 0.16: 28-42, 0.5: 32-42, 5: 34-46, 15: M39-52 F36-47",
+    }.items()
+}
+# Where a text speaks of a venous gas, the sample may be of either kind.
+OF_ANY_VESSEL = {
+    _BY_NAME[name]: replace(_BY_NAME[name], ranges=_ranges(ranges))
+    for name, ranges in {"pH": "7.35-7.45 7.31-7.41", "pCO2": "35-45 41-51"}.items()
+}
