@@ -27,7 +27,7 @@ with others, or when the run's own key has ended.
 
 - A marker in the kit's `data/` that the first start uses up would be exact. But a Kubernetes Secret holds no folders, and it breaks every 0.7.0 kit whose hub has lost its disk.
 - A copy of the statement in the host's kit is exact, and is what we use. My first guess was that the hub could always write it. All three of our deployments mount the kit read-only.
-- So `hub add` names the file to copy, and a replica whose kit is read-only listens for 5 s first. Nodes dial every 0.5 s and hubs every 3.5 s. If the operator has not copied the file and
+- So `hub add` and `status` name the file to copy, and a replica whose kit is read-only listens for 5 s first. Nodes dial every 0.5 s and hubs every 3.5 s. If the operator has not copied the file and
   nothing else runs, that replica is alone until something does. This is the limit that remains.
 
 **Waiting for a removed replica.** Keeping its link until the change has ended helps only if it is alive, and a dead or stolen one is the usual case. Instead a view of every

@@ -69,6 +69,18 @@ def test_nor_does_it_vouch_for_writes_that_it_has_lost(site, read_only_kits, is_
     site.await_service(*THREE, holding=[saved])
 
 
+def test_status_asks_for_the_file_that_a_first_replicas_read_only_kit_lacks(site, read_only_kits):
+    grow(site, hospitals=0, calibrate=False)
+    assert "addresses.json" in str(site.status("hub-0").to_do)
+    site.copy_kit("hub-0", "addresses.json")
+    assert "addresses.json" not in str(site.status("hub-0").to_do)
+    site.kill(*THREE)
+    site.lose_disks("hub-0")
+    site.start("hub-0")
+    time.sleep(10)
+    assert not works(lambda: site.tokens("hub-0"))
+
+
 def test_a_consortium_grows_before_its_first_epoch(site):
     grow(site, hospitals=0, calibrate=False)
     site.kill("hub-0")

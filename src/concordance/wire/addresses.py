@@ -103,6 +103,10 @@ class AddressBook:
         """If not, a lost `data_dir` leaves only what the kit said when it was copied. It blocks."""
         return os.access(self._in_kit.parent, os.W_OK)
 
+    def is_kit_bare(self) -> bool:
+        """Whether only the operator can give the kit a statement, and has not. It blocks."""
+        return not (self.can_write_kit or os.access(self._in_kit, os.R_OK))
+
     @cached_property
     def authority(self) -> AuthorityKey:
         """For whatever else it signs."""

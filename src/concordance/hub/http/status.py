@@ -67,6 +67,12 @@ def status_of(hub: Parts, service: str = "") -> Status:
     status.to_do = steps_after_upgrade(status, *left)
     if epoch and (objection := hub.epochs.objection_to(epoch)):
         status.to_do.insert(0, f"Here, {objection}.")
+    has_grown = hub.peers.is_replica and hub.peers.names and len(hub.config.consortium.hubs) == 1
+    if has_grown and glance(hub.addresses.is_kit_bare):
+        status.to_do.append(
+            f"Copy the authority's addresses.json into the kit on the host of {status.hub}. "
+            "Otherwise, if it loses its disk, it may take itself for the only replica."
+        )
     raised = [
         (
             kind,
