@@ -92,9 +92,10 @@ def test_an_empty_replica_finds_others_that_its_kit_has_never_heard_of(site, rea
     site.replace("hub-0", "hub-3")
     site.replace("hub-1", "hub-4")
     site.lose_disks("hub-2")
-    site.kill(*site.nodes)
+    site.kill(*site.nodes)  # so that only hubs can tell it
+    before = len(site.log("hub-2"))
     site.start("hub-2")
-    eventually(lambda: "linked to hub hub-4" in site.log("hub-2").rpartition("afresh")[2])
+    eventually(lambda: "linked to hub hub-4" in site.log("hub-2")[before:])
     site.start(*site.nodes)
     site.await_service("hub-2", "hub-3", "hub-4")
 
@@ -199,8 +200,10 @@ def test_a_replica_crashes_as_it_hears_of_a_removal_with_no_witnesses(site):
 
 
 def test_two_replicas_go_on_after_every_disk_went_back(site):
-    images = [site.found().take_image("hub-0")]
-    images += map(site.take_image, THREE[1:])
+    site.found()
+    eventually(lambda: all("writes are saved by" in site.log(name) for name in THREE))
+    time.sleep(2)
+    images = list(map(site.take_image, THREE))
     for away, other in zip(THREE, THREE[1:] + THREE[:1], strict=True):
         site.await_votes(*THREE)
         site.kill(away)
