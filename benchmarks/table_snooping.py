@@ -62,7 +62,7 @@ class Hospital:
         if conditions is None:
             rows = np.flatnonzero(~is_target)
             cases = Cases(
-                Notes(cases.texts, cases.patients).some(rows).texts,
+                Notes(cases.texts, cases.patients, cases.names).some(rows).texts,
                 *(cases.names[rows], cases.patients[rows], cases.sampled, cases.owners),
                 cases.leading[rows],
             )
@@ -77,7 +77,7 @@ class Hospital:
 
     def said(self, targets: np.ndarray, table: Table) -> np.ndarray:
         """Whether each target has each of the table's features."""
-        notes = Notes(self.cases.texts, self.cases.patients)
+        notes = Notes(self.cases.texts, self.cases.patients, self.cases.names)
         notes = notes.some(np.flatnonzero(self._of(targets)))
         texts, rows, features = features_in(notes.texts, table.fillers)
         said = np.zeros((len(targets), len(table.users) + 1), np.float32)

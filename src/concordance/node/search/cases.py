@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from concordance.node.search.arithmetic import Integers, places_among, ranges
 from concordance.node.search.candidates import Name
 from concordance.node.search.diagnoses import LEADING, are_out_of_order
-from concordance.node.search.index import Index
+from concordance.node.search.index import MOST_PER_PATIENT, Index
 from concordance.node.search.labelling import OTHER_DIAGNOSES, in_scope
 from concordance.node.search.patients import find_group, is_shared_with_twins
 from concordance.node.search.verdicts import find_verdicts
@@ -24,7 +24,6 @@ from concordance.reading.rules import BREAK, SENTENCE, Names, Reading, steps_of
 
 _PASSAGES_AT_ONCE = 20_000
 MOST_PASSAGES = 4_000_000  # past that, more would cost memory and hardly change a rate
-_MOST_PER_PATIENT = 4  # cases of one name, so that a long stay can't sway its weights
 _MOST_PER_NAME = 6000
 _MOST_TERMS = 150_000_000  # of all cases
 _SHARE_STEPS = 16
@@ -86,7 +85,7 @@ def find_cases(index: Index, conditions: Sequence[Sequence[Name]], floor: int) -
     tellers = _note_mentions(index, found, mentions, kin, floor)
     found = found[_is_shared(index, found, floor)]
     found = found[_is_main(index, found, len(names))]
-    found = found[places_among(found["name"] << 32 | _patients(index, found)) < _MOST_PER_PATIENT]
+    found = found[places_among(found["name"] << 32 | _patients(index, found)) < MOST_PER_PATIENT]
     found = found[count_patients(found["name"], _patients(index, found))[found["name"]] >= floor]
     every = np.bincount(found["name"], minlength=len(names))
     found = _sample(index, found)
@@ -228,6 +227,7 @@ def _is_main(index: Index, found: np.ndarray, count: int) -> NDArray[np.bool_]:
     the text gives it as present, or the codes are out of order and texts seldom name it.
     """
     coded = found[found["is_coded"]]
+    coded = coded[index.are_heard(coded["name"], coded["passage"])]
     kinds = coded["is_first"], coded["told"] > 0, None
     firsts, told, uses = (np.bincount(coded["name"], each, count) for each in kinds)
     leads, is_told = (firsts >= LEADING * uses)[found["name"]], found["told"] == 1

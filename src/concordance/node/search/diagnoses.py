@@ -48,8 +48,9 @@ def are_out_of_order(index: Index, count: int) -> NDArray[np.bool_]:
     is_divider, divides = found["key"] == OTHER_DIAGNOSES, np.full(count, len(index.terms))
     divides[found["span"][is_divider]] = found["start"][is_divider]
     is_first = found["start"] < divides[found["span"]]
-    _, kinds, uses = np.unique(found["key"], return_inverse=True, return_counts=True)
-    leads = (np.bincount(kinds, is_first) + 1 >= LEADING * uses)[kinds]
+    kinds = np.unique(found["key"], return_inverse=True)[1]
+    heard = index.are_heard(kinds, found["span"])
+    leads = (np.bincount(kinds, is_first & heard) + 1 >= LEADING * np.bincount(kinds, heard))[kinds]
     trailing, leading = np.zeros((2, count), np.bool_)
     trailing[found["span"][is_first & ~leads]] = leading[found["span"][leads & ~is_first]] = True
     both: NDArray[np.bool_] = trailing & leading

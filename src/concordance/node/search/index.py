@@ -11,12 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from concordance.node.search import _features, layout
-from concordance.node.search.arithmetic import Integers
+from concordance.node.search.arithmetic import Integers, places_among
 from concordance.node.search.manifest import Manifest, digest_of
 from concordance.node.search.seal import Seal
 
 Features = NDArray[np.uint64]
 Corpus = tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]  # terms, marks, ends and patients
+
+MOST_PER_PATIENT = 4  # passages in any count of them, so that a long stay can't sway it
 
 _NEGATED_PARTS = np.array(
     [layout.pair_of(*each) for each in product((0, layout.NEGATION), repeat=2)], np.uint64
@@ -30,6 +32,7 @@ class Index:
     def __init__(self, snapshot: Path, manifest: Manifest) -> None:
         self.snapshot, self.has_documents = snapshot, bool(manifest.documents_digest)
         self.reading, self.tests_cells = manifest.reading, manifest.tests_cells
+        self._caps_patients = manifest.caps_patients
         files = [snapshot / column.name for column in layout.COLUMNS]
         self.seal = Seal(
             snapshot,
@@ -78,6 +81,15 @@ class Index:
             self._postings[start(row) : start(row + (feature(row) == each))]
             for row, each in zip(rows, features, strict=True)
         ]
+
+    def are_heard(self, kinds: Integers, passages: Integers) -> NDArray[np.bool_]:
+        """Which of these to count: each patient's first few of each kind.
+
+        A snapshot from before that rule counts them all, since it must keep its scores.
+        """
+        if not self._caps_patients:
+            return np.ones(len(kinds), np.bool_)
+        return places_among(kinds << 32 | self.patients[passages]) < MOST_PER_PATIENT
 
     def lengths(self, segments: Integers) -> Integers:
         """How many terms each segment has."""

@@ -57,6 +57,7 @@ def write_snapshot(
         reading=EDITION,
         tests_cells=True,
         has_values=has_values,
+        caps_patients=True,
     )
     (directory / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
     progress(count)

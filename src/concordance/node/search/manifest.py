@@ -40,6 +40,7 @@ class Manifest(_Versioned, frozen=True):
     reading: int = OLDEST_EDITION  # of the cues that read its notes
     tests_cells: bool = False  # and is fitted in all else as 0.7.0 does it: see recipes.py
     has_values: bool = False  # some were read in its notes: see reading/values
+    caps_patients: bool = False  # in judging which diagnoses are main: see `Index.are_heard`
 
 
 def digest_of(files: list[Path], without_patient: int) -> str:

@@ -42,8 +42,10 @@ def find_own(index: Index, floor: int) -> list[Name]:
     # A diagnosis is stored with its signs and its code's ancestors. Those are seldom its rarest.
     rows = np.flatnonzero(patients[kinds] > floor // 2)
     rows = rows[np.lexsort((kinds[rows], patients[kinds[rows]]))]
-    rarest = kinds[rows[np.unique(found["span"][rows], return_index=True)[1]]]
-    kept = np.flatnonzero(2 * np.bincount(rarest, minlength=len(patients)) >= np.bincount(kinds))
+    rows = rows[np.unique(found["span"][rows], return_index=True)[1]]
+    rarest = kinds[rows][index.are_heard(kinds[rows], found["span"][rows])]
+    uses = np.bincount(kinds[index.are_heard(kinds, found["span"])])
+    kept = np.flatnonzero(2 * np.bincount(rarest, minlength=len(patients)) >= uses)
     kept = kept[np.argsort(-patients[kept], kind="stable")[:_MOST_CONDITIONS]]
     # In order of their keys, since ties between conditions must not show their exact counts.
     spans = found[examples[np.sort(kept)]][["start", "length"]].tolist()

@@ -3,16 +3,14 @@
 import numpy as np
 
 from concordance.node.search.arithmetic import Integers, places_among
-from concordance.node.search.index import Features, Index, tally
-
-_MOST_PER_PATIENT = 4  # passages
+from concordance.node.search.index import MOST_PER_PATIENT, Features, Index, tally
 
 
 class Survey:
     """The first patients' first passages. Patients are stored shuffled."""
 
     def __init__(self, index: Index, most_terms: int) -> None:
-        passages = np.flatnonzero(places_among(index.patients.astype(np.int64)) < _MOST_PER_PATIENT)
+        passages = np.flatnonzero(places_among(index.patients.astype(np.int64)) < MOST_PER_PATIENT)
         self.segments = (
             2 * passages[: index.lengths(2 * passages).cumsum().searchsorted(most_terms)]
         )

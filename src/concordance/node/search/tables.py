@@ -2,8 +2,9 @@
 
 It depends only on the snapshot, the catalogue and the floor, so a hospital can see it beforehand
 and no hub can steer it. Its cells pass the rules of cells.py, name by name, as a fit's do, and
-those of blurring.py. How usual a feature is comes from the whole hospital: counted within a
-catalogue, it would show one condition's rare words to whoever chose that catalogue.
+those of blurring.py. How usual a feature is, and which words are fillers, come from the whole
+hospital: judged within a catalogue, they would show one condition's words to whoever chose it.
+Every word leaves through `_Floor`.
 """
 
 from collections.abc import Sequence
@@ -17,6 +18,7 @@ from concordance.node.search.blurring import chooser_for_a_table
 from concordance.node.search.candidates import CandidateReader
 from concordance.node.search.cases import Cases, find_cases
 from concordance.node.search.cells import Usual, by_condition, rounded
+from concordance.node.search.diagnoses import first_diagnoses, sentences_in
 from concordance.node.search.index import Index
 from concordance.node.search.layout import term_of
 from concordance.node.search.privacy import IMAGINED_PATIENTS
@@ -25,6 +27,7 @@ from concordance.node.search.verdicts import find_verdicts
 from concordance.reading.rules import Reader, Reading
 from concordance.shared_model.features import (
     ALONE,
+    IS_WORD,
     MOST_WORDS,
     Features,
     Keys,
@@ -44,13 +47,13 @@ from concordance.shared_model.table import (
 )
 from concordance.wire.catalogue import Condition
 
-METHOD = f"table-3 {FORMAT}"  # change it with anything that could alter a table
+METHOD = f"table-4 {FORMAT}"  # change it with anything that could alter a table
 
 _SURVEYED_TERMS, _TERMS_AT_ONCE = 30_000_000, 1_000_000
 _COMMON = 10  # times the floor: the hubs get the rate of such a feature, though it has no cell
 _FEWEST_FOR_A_FILLER = 40  # likewise
-_MOST_SPREAD = 0.02  # of a filler among the names, beyond chance: chi-squared for each use
-_MOST_JUDGING = 400  # cases of one name
+_MOST_SPREAD = 0.02  # of a filler among the diagnoses, beyond chance: chi-squared for each use
+_MOST_JUDGING = 400  # notes of one diagnosis
 
 
 class Notes(NamedTuple):
@@ -58,13 +61,15 @@ class Notes(NamedTuple):
 
     texts: Reading
     patients: Integers
+    about: Integers  # a key for each one's main diagnosis, or 0
 
     def some(self, rows: Integers) -> "Notes":
         """Those in these rising rows."""
         terms, marks, ends = self.texts
         lengths = ends[rows] - ends[rows - 1] * (rows > 0)
         places = ranges(ends[rows] - lengths, lengths)
-        return Notes(Reading(terms[places], marks[places], lengths.cumsum()), self.patients[rows])
+        texts = Reading(terms[places], marks[places], lengths.cumsum())
+        return Notes(texts, self.patients[rows], self.about[rows])
 
 
 def table_of(index: Index, conditions: Sequence[Condition], floor: int, shuffle: int) -> Table:
@@ -81,12 +86,15 @@ def cases_in(index: Index, conditions: Sequence[Condition], floor: int) -> Cases
 
 def table_from(cases: Cases, sample: Notes, size: int, floor: int, shuffle: int) -> Table:
     """For a catalogue of this size, given a fair sample of the whole hospital."""
-    counter = _PhraseCounter(Notes(cases.texts, cases.patients), _fillers(cases, floor))
-    usual = counter.usual(sample, floor)
+    passed = _Floor(floor)
+    fillers = _fillers(sample, passed)
+    counter = _PhraseCounter(Notes(cases.texts, cases.patients, cases.names + 1), fillers, passed)
+    usual = counter.usual(sample)
 
     def is_wanted(keys: Keys) -> np.ndarray:
         """An age or a sex marks out few names in one hospital, but many in the sum."""
-        return (counter.spelled(keys).words[:, 0] >= ALONE) | (floor == 1)
+        features = passed.features()
+        return np.isin(keys, features.keys[features.words[:, 0] >= ALONE]) | (floor == 1)
 
     chosen = chooser_for_a_table(usual, floor, shuffle).choose(cases, counter.count, is_wanted)
     cells, patients = by_condition(cases, chosen, size)
@@ -96,8 +104,8 @@ def table_from(cases: Cases, sample: Notes, size: int, floor: int, shuffle: int)
     table = Table(
         floor,
         int(_whole(rounded(np.array(usual.surveyed), floor))),
-        counter.spelled(shown),
-        counter.fillers,
+        passed.spelled(shown),
+        fillers,
         users=_whole(rounded(usual.notes_with(shown), floor)),
         patients=_whole(patients),
         counted=_whole(cells.counted * cells.patients),
@@ -108,22 +116,44 @@ def table_from(cases: Cases, sample: Notes, size: int, floor: int, shuffle: int)
     return cut_to(table, MOST_FEATURES, MOST_CELLS)
 
 
-class _PhraseCounter:
-    """Counts patients by feature, and remembers the words of those that it has returned."""
+class _Floor:
+    """The only source of a table's words. It keeps those that enough distinct patients have."""
 
-    def __init__(self, cases: Notes, fillers: Words) -> None:
-        self._cases, self.fillers = cases, fillers
-        self._met = [Features(np.empty(0, np.uint8), np.empty((0, MOST_WORDS), np.uint32))]
+    def __init__(self, floor: int) -> None:
+        self.floor = floor
+        self._passed = [_as_features(np.empty(0, np.uint32))]
+
+    def admit(self, features: Features, patients: Integers) -> np.ndarray:
+        """Which of them pass, given how many distinct patients have each."""
+        self._passed.append(features.some(passes := patients >= self.floor))
+        return passes
+
+    def features(self) -> Features:
+        """All that have passed."""
+        passed = joined(self._passed)
+        self._passed = [passed.some(np.unique(passed.keys, return_index=True)[1])]
+        return self._passed[0]
+
+    def spelled(self, keys: Keys) -> Features:
+        """Those of them that have these keys."""
+        return (passed := self.features()).some(np.isin(passed.keys, keys))
+
+
+class _PhraseCounter:
+    """Counts distinct patients by feature, and shows each count to the floor."""
+
+    def __init__(self, cases: Notes, fillers: Words, passed: _Floor) -> None:
+        self._cases, self._fillers, self._passed = cases, fillers, passed
 
     def count(self, chosen: Integers, least: int) -> tuple[Keys, Integers]:
         """The features that `least` patients have in these cases, rising, and how many do."""
         if len(chosen) < least:
             return np.empty(0, np.uint64), np.empty(0, np.int64)
         features, patients, _ = self._tally(self._cases.some(chosen))
-        self._met.append(features.some(patients >= least))
-        return self._met[-1].keys, patients[patients >= least]
+        self._passed.admit(features, patients)
+        return features.some(patients >= least).keys, patients[patients >= least]
 
-    def usual(self, sample: Notes, floor: int) -> Usual:
+    def usual(self, sample: Notes) -> Usual:
         """How many of the sample's notes have each feature that passes the floor there."""
         ends = sample.texts.ends
         cuts = sample.patients[ends.searchsorted(range(0, ends.max(initial=0), _TERMS_AT_ONCE))]
@@ -132,21 +162,14 @@ class _PhraseCounter:
         found, patients, notes = zip(*parts, strict=True)
         features = joined(found)
         keys, firsts, rows = np.unique(features.keys, return_index=True, return_inverse=True)
-        is_kept = np.bincount(rows, np.concatenate(patients)) >= floor
-        self._met.append(features.some(firsts[is_kept]))
+        having = _whole(np.bincount(rows, np.concatenate(patients)))  # no patient is in two parts
+        is_kept = self._passed.admit(features.some(firsts), having)
         counts = _whole(np.bincount(rows, np.concatenate(notes)))
         return Usual(keys[is_kept], counts[is_kept], len(ends) + IMAGINED_PATIENTS)
 
-    def spelled(self, keys: Keys) -> Features:
-        """The features that have these keys."""
-        met = joined(self._met)
-        known, firsts = np.unique(met.keys, return_index=True)
-        self._met = [met.some(firsts)]
-        return self._met[0].some(known.searchsorted(keys))
-
     def _tally(self, notes: Notes) -> tuple[Features, Integers, Integers]:
         """Their features, and how many patients and notes have each."""
-        texts, rows, features = features_in(notes.texts, self.fillers)
+        texts, rows, features = features_in(notes.texts, self._fillers)
         rows, texts = np.divmod(_distinct(rows << 32 | texts), 1 << 32)
         is_new = np.diff(rows << 32 | notes.patients[texts], prepend=-1) != 0
         return features, np.bincount(rows[is_new]), np.bincount(rows)
@@ -156,33 +179,47 @@ def sample_of(index: Index) -> Notes:
     """A fair sample of the hospital's notes, each without its verdict, as a case is."""
     segments = Survey(index, _SURVEYED_TERMS).segments
     starts = index.ends[segments] - index.lengths(segments)
-    lengths = find_verdicts(index, segments >> 1).headings - starts
+    verdicts = find_verdicts(index, segments >> 1)
+    lengths = verdicts.headings - starts
     places = ranges(starts, lengths)
     texts = Reading(index.terms[places], index.marks[places], lengths.cumsum())
-    return Notes(texts, index.patients[segments >> 1].astype(np.int64))
+    is_coded = index.lengths(segments + 1) > 0
+    mains = np.where(is_coded, first_diagnoses(index, segments >> 1), verdicts[1:])
+    found = sentences_in(index, *mains)
+    about = _whole(np.bincount(found["span"], found["key"], len(segments)))
+    return Notes(texts, index.patients[segments >> 1].astype(np.int64), about)
 
 
-def _fillers(cases: Cases, floor: int) -> Words:
-    """The common words that all names' patients use about equally, rising."""
-    notes, tallies = Notes(cases.texts, cases.patients), []
-    for group in cases.groups():
-        if len(group) >= floor:
-            judging = notes.some(group[:_MOST_JUDGING])
+def _fillers(sample: Notes, passed: _Floor) -> Words:
+    """The common words that the patients of all main diagnoses use about equally, rising."""
+    order = np.flatnonzero(sample.about)
+    order = order[np.argsort(sample.about[order], kind="stable")]
+    tallies, said = [], []
+    for group in np.split(order, np.flatnonzero(np.diff(sample.about[order])) + 1):
+        if (size := len(set(sample.patients[group[:_MOST_JUDGING]]))) >= passed.floor:
+            judging = sample.some(group[:_MOST_JUDGING])
             phrases = phrases_in(judging.texts)
             patients = judging.patients[phrases.texts].repeat(phrases.lengths)
-            uses = _distinct(patients << 32 | phrases.words).astype(np.uint32)
-            words, having = np.unique(uses[uses < ALONE], return_counts=True)
-            tallies.append((words, having, np.full(len(words), len(set(judging.patients)))))
-    if not tallies:
+            said.append(_distinct((patients << 32 | phrases.words)[phrases.words < ALONE]))
+            words, having = np.unique(said[-1].astype(np.uint32), return_counts=True)
+            tallies.append((words, having, np.full(len(words), size)))
+    if len(tallies) < 2:
         return np.empty(0, np.uint32)
     everyone = sum(int(sizes.max(initial=0)) for _, _, sizes in tallies)
     words, having, sizes = map(np.concatenate, zip(*tallies, strict=True))
     words, rows = np.unique(words, return_inverse=True)
-    users = np.bincount(rows, having)
-    spread = np.bincount(rows, having * having / sizes) * everyone / users - users - len(tallies)
-    is_flat = (users >= _FEWEST_FOR_A_FILLER * floor) & (spread < _MOST_SPREAD * users)
-    flat: Words = words[is_flat][largest(users[is_flat], MOST_FILLERS)]
-    return flat
+    uses = np.bincount(rows, having)  # a patient is in as many groups as the sample has their notes
+    spread = np.bincount(rows, having * having / sizes) * everyone / uses - uses - len(tallies)
+    is_flat = (uses >= _FEWEST_FOR_A_FILLER * passed.floor) & (spread < _MOST_SPREAD * uses)
+    flat: Words = words[is_flat][largest(uses[is_flat], MOST_FILLERS)]
+    pairs = np.concatenate(said)
+    users = _distinct(pairs[np.isin(pairs.astype(np.uint32), flat)]).astype(np.uint32)
+    return flat[passed.admit(_as_features(flat), np.unique(users, return_counts=True)[1])]
+
+
+def _as_features(words: Words) -> Features:
+    padded = np.pad(words[:, None], [(0, 0), (0, MOST_WORDS - 1)])
+    return Features(np.full(len(words), IS_WORD, np.uint8), padded)
 
 
 def _distinct(values: Integers) -> Integers:
