@@ -160,7 +160,7 @@ def test_the_command_compares_a_hospitals_export_with_a_catalogue(tmp_path, make
         "id,text,patient,diagnoses\n1,a,p,I50.9 E11.9\n2,b,q,4280\n"
     )
     (tmp_path / "codes.csv").write_text("code,description\nI50.-,Heart failure\n428.0,CHF\n")
-    concordance("node", "index", config, tmp_path / "notes.csv", "--allow-shrink")
+    concordance("node", "index", config, tmp_path / "notes.csv", "--allow-shrink", "--offline")
     report = concordance("node", "codes", config, tmp_path / "codes.csv").stdout
     assert report.startswith("66.7% of 3 codes")
     assert report.endswith("don't: E11.9 (1).\n")

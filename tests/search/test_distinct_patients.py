@@ -43,7 +43,9 @@ def test_v4_no_table_has_a_word_of_too_few_patients_and_no_catalogue_moves_a_fil
             for at in own if family else range(len(names)):
                 text = f"{surname.title()} attends. Apparently {told(at % 6, dice)}."
                 coded = (patient, text, [names[at]])
-                notes.append(coded if seed % 2 else (patient, f"{text} Diagnosis: {names[at]}.", []))
+                notes.append(
+                    coded if seed % 2 else (patient, f"{text} Diagnosis: {names[at]}.", [])
+                )
     for at in range(5 * len(names)):
         notes.append((f"p{at}", f"Apparently {told(at % 5, dice)}.", [names[at % len(names)]]))
     index, plain = index_of(tmp_path, notes), [Condition(each) for each in names]

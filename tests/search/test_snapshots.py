@@ -101,7 +101,9 @@ def test_node_index_leaves_out_the_excluded_and_says_what_it_did(tmp_path, make_
     notes, ids = tmp_path / "notes.csv", tmp_path / "ids.txt"
     notes.write_text("id,text,patient\na,fever flu,\nb,fever gout,p1\nc,fever gout,p2\n")
     ids.write_text("\ufeffb\r\np2\r\n\r\n[bold]typo\r\n")
-    done = concordance("node", "index", cluster.config_path("hospital-00"), notes, "--exclude", ids)
+    done = concordance(
+        "node", "index", cluster.config_path("hospital-00"), notes, "--exclude", ids, "--offline"
+    )
     assert served(cluster.config("hospital-00").data_dir) == [{"flu"}]
     assert "holds 1 documents" in done.stdout
     assert "Left out notes of excluded patients: 1." in done.stdout
@@ -157,7 +159,7 @@ def test_above_floor_1_notes_need_patients_or_the_operators_word(tmp_path, make_
     notes.write_text("id,person_id,text\n" + "".join(f"{n},p1,fever flu\n" for n in range(6)))
 
     def index(*options):
-        command = ["node", "index", cluster.config_path("hospital-00"), "-", *options]
+        command = ["node", "index", cluster.config_path("hospital-00"), "-", *options, "--offline"]
         with notes.open() as piped:
             run = [sys.executable, "-m", "concordance", *command]
             return subprocess.run(run, stdin=piped, capture_output=True, text=True)

@@ -140,8 +140,9 @@ def table_for(snapshot: Path, floor: int, conditions: Sequence[Condition]) -> by
 
 def _fingerprint(index: Index, manifest: Manifest, floor: int) -> str:
     fit = f"{_FIT} {index.has_documents}" + " tested-3" * index.tests_cells
-    fit += " capped-1" * manifest.caps_patients
     method = f"{_METHOD} {fit}" if is_worth_fitting(index) else _METHOD
     method += " values-1" * manifest.has_values
     identity = f"{method} {FORM_RULES} {rules_of(index.reading)} {manifest.digest} {floor}"
-    return hashlib.sha256(identity.encode()).hexdigest()[:32]
+    # What follows the digest draws no lots, or the same notes would give a second draw to average.
+    variant = " capped-1" * (manifest.caps_patients and is_worth_fitting(index))
+    return hashlib.sha256(identity.encode()).hexdigest()[:32] + variant

@@ -55,7 +55,7 @@ class _Order(msgspec.Struct, omit_defaults=True):
         return snapshot / f"{kind}-{self.digest().hex()[:32]}.bin"
 
     def fit(self, index: Index) -> bytes:
-        shuffle = zlib.crc32(self.fingerprint.encode())
+        shuffle = zlib.crc32(self.fingerprint.partition(" ")[0].encode())
         encode = msgspec.msgpack.encode
         if self.conditions is None:
             content = encode(fit_own(index, self.floor, shuffle))
