@@ -19,5 +19,7 @@ So a file that was named as both passed if `--skip-without-patient` left its not
 note's text is compared, as written and as plain text. And `notes/Smith/a.txt` passed though the node had `folders_are_patients`. With that setting, no
 folder below a source of reference documents is read. Five more cases test those.
 
-**What is left.** A patient's column with a name of its own, which the run does not name, can't be told from any other. A guideline
-with a nested key such as `subject`, or under a folder such as `p1`, is now refused, and the message names the cause.
+**A patient's column with a name of its own** still passed, until 0.8.0. The list of patients' keys is now gone, and a value in any field but
+`id`, `title`, `text` and `reference` is refused: `test_nor_is_a_row_with_any_other_field_that_has_a_value`. So a guideline's metadata must be taken out first.
+
+**What is left.** A note with only an id and a text, and no identifier in that, can't be told from a guideline.

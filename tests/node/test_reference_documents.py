@@ -225,9 +225,20 @@ def test_nor_is_a_row_with_a_column_that_the_run_names_for_notes(tmp_path, colum
         snapshots.build(tmp_path, [], reference=[path], options=options)
 
 
-def test_a_guidelines_own_fields_name_no_patient(tmp_path):
-    more = {"pathway_id": "7", "patient_group": "adults", "metadata": {"source": "a.pdf"}}
-    assert open_reference(indexed(tmp_path, [GUIDES[0] | more]))
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.csv", "id,text,Fallnummer,,\n1,Gout,{},,\n"),
+        ("a.csv", ",id,text\n{},1,Gout\n"),
+        ("a.jsonl", '{{"id": 1, "text": "Gout", "who": "{}"}}'),
+    ],
+)
+def test_nor_is_a_row_with_any_other_field_that_has_a_value(tmp_path, name, content):
+    (path := tmp_path / name).write_text(content.format(7))
+    with pytest.raises(ConcordanceError, match="about no patient"):
+        snapshots.build(tmp_path, [], reference=[path])
+    path.write_text(content.format(""))
+    assert open_reference(snapshots.build(tmp_path, [], reference=[path]))
 
 
 def test_a_notes_text_cannot_also_be_a_reference_document(tmp_path):

@@ -1,10 +1,9 @@
 """Reads reference documents, such as guidelines. A node searches these with no privacy floor.
 
-So they are a type of their own, which only this module makes, and it refuses any that names a
+So they are a type of their own, which only this module makes, and it refuses any that may name a
 patient. Hospitals' exports hold nothing but patients' records, and have no reader here.
 """
 
-import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
@@ -29,16 +28,11 @@ from concordance.reading.identifiers import identifiers_in
 
 MAX_CHARACTERS = 10_000_000
 
-_ABOUT_A_PATIENT = re.compile(
-    r"(?:patient|pt|person|subject|encounter|visit|admission|hadm|pat(?![a-z]))"
-    r"(?:.*(?:id|identifier|key|ref|reference|name|no|number|source.?value))?"
-    r"|.*mrn.*|csn|ssn|(?:nhs|(?:medical.?)?record).?(?:no|number)"
-    r"|dob|birth.?(?:date|day)|date.?of.?birth|diagnoses|resourcetype"
-)
 # A guideline has its publisher's address and phone number.
 _PATIENTS_IDENTIFIERS = "a name", "a birth date", "a record number", "a national id"
 _PROSE = Conventions(refuses=False)
 _LAYOUT = "id", "text"
+_FIELDS = *_LAYOUT, "title", "reference"  # any other could be a patient's, whatever it is called
 _EMPTY: tuple[object, ...] = None, "", []
 
 
@@ -67,7 +61,7 @@ def read_references(
                 f"{path}: the folder {folders[0]!r} may be a patient's, since the node has "
                 "`folders_are_patients`. If it is not, name it with a --reference of its own"
             )
-        for line, fields in _rows_of(source, path, named):
+        for line, fields in _rows_of(source, path):
             try:
                 if document := reference_in(fields, omissions, named):
                     yield document
@@ -81,11 +75,14 @@ def reference_in(
 ) -> Reference | None:
     """None if it has no text. Raises `ValueError` if it may be a patient's.
 
-    `named` are further keys that the operator has said are about a patient.
+    `named` are the keys that the operator has said are about a patient.
     """
     given = {as_name(key): value for key, value in fields.items() if value not in _EMPTY}
-    if keys := [key for key in _keys_in(given) if key in named or _ABOUT_A_PATIENT.fullmatch(key)]:
-        raise ValueError(f"a reference document is about no patient, but this has {keys[0]!r}")
+    if keys := [key for key in given if key in named or key not in _FIELDS]:
+        raise ValueError(
+            f"a reference document is about no patient, and this has {keys[0]!r}, which may tell "
+            "of one. If it is no note, keep only its `id`, `title` and `text`"
+        )
     if str(given.get("reference")).casefold() in ("false", "0", "no"):
         raise ValueError("its `reference` says that this is no reference document")
     if "id" not in given or "text" not in map(as_name, fields):
@@ -111,20 +108,7 @@ def reference_in(
     return Reference(id, text, title, written)
 
 
-def _keys_in(fields: dict[str, object]) -> Iterator[str]:
-    """Those that have a value, at any depth."""
-    unseen: list[object] = [fields]
-    while unseen:
-        if isinstance(value := unseen.pop(), dict):
-            yield from (as_name(key) for key, each in value.items() if each not in _EMPTY)
-            unseen += value.values()
-        elif isinstance(value, list):
-            unseen += value
-
-
-def _rows_of(
-    source: Path, path: Path, named: Collection[str]
-) -> Iterator[tuple[int, Mapping[str, object]]]:
+def _rows_of(source: Path, path: Path) -> Iterator[tuple[int, Mapping[str, object]]]:
     suffix = format_suffix(path)
     if suffix in (".txt", ".md", ".html", ".htm"):
         relative = path.relative_to(source.parent if path == source else source)
@@ -139,8 +123,8 @@ def _rows_of(
             if is_parquet
             else CsvRows(path, read_lines(path), [_LAYOUT])
         )
-        wanted = (*_LAYOUT, "title", "reference", *named)
-        names = [each for each in table.names if each in wanted or _ABOUT_A_PATIENT.fullmatch(each)]
+        # `select` refuses a value in an unnamed column, unless that is the first.
+        names = [table.names[0], *filter(None, table.names[1:])]
         yield from ((at, dict(zip(names, row, strict=True))) for at, row in table.select(*names))
     else:
         raise UnreadableFile(
