@@ -8,7 +8,8 @@ import msgspec
 from concordance.files.fhir_resources import Patient
 
 _NAMES = frozenset({"family", "given", "text"})  # of a HumanName
-_PHRASES = frozenset({"value", "line", "text", "postalCode"})  # of a ContactPoint or an Address
+# Of a ContactPoint or an Address.
+_PHRASES = frozenset({"value", "line", "text", "city", "district", "postalCode"})
 
 
 class Details(NamedTuple):
@@ -24,19 +25,25 @@ DescribedAs = Callable[[str, Details], None]  # hears of each record of a patien
 
 def details_of(patient: Patient) -> Details:
     """The fields are read loosely, since their shapes differ between versions of FHIR."""
-    name, telecom, address, contacts = (
-        msgspec.json.decode(each)
-        for each in (patient.name, patient.telecom, patient.address, patient.contact)
-    )
+    fields = patient.name, patient.telecom, patient.address, patient.contact, patient.extension
+    name, telecom, address, contacts, extensions = map(msgspec.json.decode, fields)
     names, places = [name], [telecom, address]
-    for contact in contacts if isinstance(contacts, list) else ():
-        if isinstance(contact, dict):
-            names.append(contact.get("name"))
-            places += [contact.get("telecom"), contact.get("address")]
+    for contact in _objects(contacts):
+        names.append(contact.get("name"))
+        places += [contact.get("telecom"), contact.get("address")]
+    for extension in _objects(extensions):  # such as a place of birth
+        names.append(extension.get("valueHumanName"))
+        places += [extension.get("valueContactPoint"), extension.get("valueAddress")]
+        if str(extension.get("url")).endswith("mothersMaidenName"):
+            names.append(extension.get("valueString"))
     birth = [patient.birth_date] if len(patient.birth_date) > len("2000-01") else []
     numbers = [each.value for each in patient.identifier]
     phrases = (*_texts(places, _PHRASES), *numbers, *birth)
     return Details(tuple(_texts(names, _NAMES)), phrases, tuple(birth))
+
+
+def _objects(value: object) -> list[dict[str, object]]:
+    return [each for each in value if isinstance(each, dict)] if isinstance(value, list) else []
 
 
 def _texts(value: object, keys: frozenset[str]) -> Iterator[str]:

@@ -215,6 +215,7 @@ class Patient(_Resource, frozen=True, kw_only=True):
     telecom: msgspec.Raw = _EMPTY
     address: msgspec.Raw = _EMPTY
     contact: msgspec.Raw = _EMPTY
+    extension: msgspec.Raw = _EMPTY
 
 
 class Bundle(_Resource, frozen=True):

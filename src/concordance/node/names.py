@@ -6,6 +6,7 @@ A name may also be a word that matters, as No, Low, Short and May are.
 import re
 import unicodedata
 from collections.abc import Sequence
+from itertools import permutations
 
 import numpy as np
 
@@ -38,6 +39,7 @@ class Names:
         spelt = map(folded_words, (*names, *map(without_umlauts, names)))
         real = [e for e in spelt if not _PLACEHOLDER.fullmatch(" ".join(e))]
         self._words = {word for name in real for word in name if word[1:] or word > "z"}
+        self._words |= set(map("".join, permutations(self._words, 2)))  # as in "OkonkwoAdaeze"
 
     def taken_from(self, text: str) -> str:
         """The sentences stay, since the one with the patient's name often has the complaint too."""
