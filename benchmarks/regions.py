@@ -141,7 +141,8 @@ class Machine:
     def index(self, name):
         notes = self.workload / f"{name}.jsonl"
         with self.phase("index", name):
-            for words in ["init", self.config(name)], ["index", self.config(name), notes]:
+            config = self.config(name)
+            for words in ["init", config], ["index", config, notes, "--offline"]:
                 with (self.options.out / f"{name}.index.txt").open("w") as said:
                     subprocess.run([*CONCORDANCE, "node", *words], check=True, stdout=said)
         notes.unlink()

@@ -17,7 +17,7 @@ def test_p1_no_question_gets_a_set_from_drawn_cases(make_cluster, tmp_path):
     cluster = make_cluster(workload=tmp_path, hubs=1, budget=1, start=False)
     catalogue, lines = tmp_path / "catalogue.jsonl", []
     for node in cluster.nodes[:3]:  # the fourth codes no notes
-        arguments = cluster.config_path(node), tmp_path / f"{node}.jsonl"
+        arguments = cluster.config_path(node), tmp_path / f"{node}.jsonl", "--offline"
         options = "--out", (out := tmp_path / f"{node}.cases"), "--catalogue", catalogue
         concordance("node", "cases", *arguments, *options, "--count", 270)
         concordance("node", "index", *arguments)

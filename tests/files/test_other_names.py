@@ -159,7 +159,7 @@ def test_a_table_may_hold_several_kinds_but_not_one_that_fits_nobody(tmp_path):
 
 def test_the_setting_that_a_refusal_gives_works_in_node_toml(tmp_path, make_cluster):
     config = make_cluster(start=False).config_path("hospital-00")
-    command = "node", "index", config, *sources(tmp_path, ["p1", "M1"], ["p1", "M1"])
+    command = "node", "index", config, "--offline", *sources(tmp_path, ["p1", "M1"], ["p1", "M1"])
     refusal = " ".join(concordance(*command, check=False).stderr.split())
     setting = re.search("`(table_ids.*?)`", refusal)[1].replace("KIND", '"mrn"')
     config.write_text(f"{setting}\n{config.read_text()}")

@@ -42,8 +42,9 @@ class Hospital:
     def init(self, *options, check=True):
         return concordance("node", "init", self.cluster.config_path(NODE), *options, check=check)
 
-    def run(self, command, *options, check=True):
-        path = self.cluster.config_path(NODE)
+    def run(self, command, *options, check=True, offline=True):
+        """Most tests start no hubs. Any that are up are asked all the same."""
+        path, options = self.cluster.config_path(NODE), (*options, *["--offline"] * offline)
         return concordance("node", command, path, self.notes, *options, check=check)
 
     def draw(self, check=True):

@@ -219,17 +219,19 @@ def test_the_command_draws_new_patients_each_time_and_the_next_index_lacks_them(
     cluster, notes = make_cluster(start=False), write_notes(tmp_path)
     config, data_dir = cluster.config_path("hospital-00"), cluster.config("hospital-00").data_dir
     first, second = tmp_path / "first.jsonl", tmp_path / "second.jsonl"
-    said = concordance("node", "cases", config, notes, "--out", first).stdout
+    said = concordance("node", "cases", config, notes, "--offline", "--out", first).stdout
     assert "still holds them" in said
     assert "will leave the hospital" in said
-    concordance("node", "cases", config, notes, "--out", second, "--count", 6, "--words", 3)
-    again = concordance("node", "cases", config, notes, "--out", first, check=False)
+    concordance(
+        "node", "cases", config, notes, "--offline", "--out", second, "--count", 6, "--words", 3
+    )
+    again = concordance("node", "cases", config, notes, "--offline", "--out", first, check=False)
     assert "exists" in again.stderr
     cases = [e for path in (first, second) for e in read_questions(path, (), CATALOGUE).questions]
     drawn = {f"p{int(each.question.split()[2]) % 20}" for each in cases}
     assert [len(each.question.split()) for each in cases] == [4] * 4 + [3] * 6
     assert len(drawn) == 4 + 6
-    concordance("node", "index", config, notes)
+    concordance("node", "index", config, notes, "--offline")
     kept = {each.patient for each in stored_documents(snapshots.listed(data_dir)[-1])}
     assert kept == {f"p{n}" for n in range(20)} - drawn
 
@@ -243,7 +245,7 @@ def test_by_default_a_case_is_no_longer_than_a_typed_question(tmp_path, make_clu
         "text": "Sore. " * 40 + "Plan: x",
     }
     notes.write_text(json.dumps(note))
-    concordance("node", "cases", config, notes, "--out", tmp_path / "cases.jsonl")
+    concordance("node", "cases", config, notes, "--offline", "--out", tmp_path / "cases.jsonl")
     assert len(json.loads((tmp_path / "cases.jsonl").read_text())["question"].split()) == 32
 
 

@@ -181,7 +181,12 @@ def test_the_command_lists_the_very_table_that_would_leave(tmp_path, make_cluste
     notes.write_text("id,text\n1,Knee pain. No rash. Diagnosis: gout.\n")
     catalogue.write_text("code,description\nM10,Gout\nJ45,Asthma\n")
     concordance(
-        "node", "index", path := cluster.config_path("hospital-00"), notes, "--allow-shrink"
+        "node",
+        "index",
+        path := cluster.config_path("hospital-00"),
+        notes,
+        "--allow-shrink",
+        "--offline",
     )
     *lines, ending = concordance("node", "counts", path, catalogue).stdout.splitlines()
     assert {"Gout  knee pain  about 1 of 1", "Gout  no ... rash ...  about 1 of 1"} <= set(lines)

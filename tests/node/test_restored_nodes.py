@@ -14,6 +14,7 @@ from concordance.client.blocking import Client
 from concordance.epoch.codec import decode_calibration
 from concordance.errors import ConcordanceError
 from concordance.files.questions import read_questions
+from concordance.hub.cases.case_list import list_of
 from concordance.hub.nodes.exclusion_marks import ExclusionMarks
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.chaos.sightings import client_of
@@ -21,6 +22,7 @@ from concordance.node import snapshots
 from concordance.node.versions import ScorerVersions
 from concordance.wire.api import DRAW_PATTERN, CalibrationRequest, LabelledQuestion
 from concordance.wire.consortium import split_address
+from concordance.wire.draw_marks import with_check
 from tests.clusters import calibrate, eventually, labelled, node_status
 from tests.hub.test_stored_cases import OLD, after
 from tests.node.test_excluded_patients import NODE
@@ -157,12 +159,17 @@ def with_a_lost_list(cluster, tmp_path, *, knew_the_hubs):
     return hospital
 
 
-def test_i3_a_restored_node_indexes_nothing_while_no_replica_replies(make_cluster, tmp_path):
-    hospital = with_a_lost_list(make_cluster(start=False), tmp_path, knew_the_hubs=True)
-    before = snapshots.listed(hospital.data_dir)
-    assert "only 0 of 3 replicas replied" in hospital.run("index", check=False).stderr
-    assert snapshots.listed(hospital.data_dir) == before
-    assert "checked when the node next links" in hospital.run("index", "--offline").stderr
+@pytest.mark.parametrize("knew_the_hubs", [False, True])
+def test_i3_a_restored_node_draws_and_indexes_nothing_while_no_replica_replies(
+    make_cluster, tmp_path, knew_the_hubs
+):
+    hospital = with_a_lost_list(make_cluster(start=False), tmp_path, knew_the_hubs=knew_the_hubs)
+    before, out = snapshots.listed(hospital.data_dir), tmp_path / "cases.jsonl"
+    for words in ["index"], ["cases", "--out", out]:
+        done = hospital.run(*words, check=False, offline=False)
+        assert done.returncode and "only 0 of 3 replicas replied" in done.stderr
+    assert snapshots.listed(hospital.data_dir) == before and not out.exists()
+    assert "checked when the node next links" in hospital.run("index", offline=True).stderr
 
 
 def has_every_node(cluster):
@@ -211,6 +218,31 @@ def test_a_replica_replies_only_once_the_mark_is_on_its_disk():
     assert not replies
     marks.note_saved(marks.heard)
     assert [each.marks for each in replies] == [(7,)]
+
+
+def test_a_replica_replies_to_a_mark_that_is_older_than_all_that_it_keeps():
+    marks, replies = ExclusionMarks(), []
+    marks.add("north", range(10, 100))
+    marks.witness("north", 7, replies.append)
+    marks.note_saved(marks.heard)
+    assert [each.marks[-1] for each in replies] == [99]
+
+
+def test_it_is_barred_from_the_moment_that_its_list_changes(make_cluster, tmp_path):
+    """Reading a large snapshot takes a while, and here it never begins."""
+    hospital = BackedUp(make_cluster(hubs=1, start=False), tmp_path)
+    (fingerprint,) = (versions := ScorerVersions(hospital.config)).fingerprints
+    assert versions.find(fingerprint, to_calibrate=True)
+    hospital.kept.write(listing(json.loads(hospital.notes.read_text().splitlines()[0])["patient"]))
+    assert not versions.find(fingerprint, to_calibrate=True)
+    assert versions.snapshots[0].is_barred and versions.find(fingerprint)
+
+
+def test_a_typed_case_with_the_mark_of_a_list_is_not_taken_for_a_drawn_one():
+    case = LabelledQuestion("a sore toe", "gout", draw_mark=with_check(NODE, 7))
+    stored = after(None, questions=[case], catalogue=OLD)
+    assert stored.history.marks == ((NODE, 7),)
+    assert [each.is_drawn for each in list_of(stored)] == [False]
 
 
 def test_it_is_barred_from_the_moment_that_it_hears_and_after_a_restart(make_cluster, tmp_path):

@@ -91,8 +91,16 @@ def test_the_commands_take_the_settings_that_their_refusals_name(tmp_path, make_
     text = "Discharge Summary\n-fever +cough\n\nDenies\nRash\n\nAssessment: flu."
     rows = ({"id": n, "patient": f"p{n}", "text": text, "diagnoses": ["flu"]} for n in range(10))
     notes.write_text("\n".join(map(json.dumps, rows)))
-    index = "node", "index", cluster.config_path(name), notes
-    draw = "node", "cases", cluster.config_path(name), notes, "--out", tmp_path / "cases.jsonl"
+    index = "node", "index", cluster.config_path(name), notes, "--offline"
+    draw = (
+        "node",
+        "cases",
+        cluster.config_path(name),
+        notes,
+        "--offline",
+        "--out",
+        tmp_path / "cases.jsonl",
+    )
     settings = [(index, "dashes", "deny"), (index, "bare_denies", "heading")]
     for command, key, value in [*settings, (draw, "sections_before_diagnosis", [text[:17]])]:
         assert f"`{key} = " in concordance(*command, check=False).stderr

@@ -45,7 +45,7 @@ def test_i3_a_list_of_bare_ids_and_numbers_is_refused_until_it_is_vouched_for(
 ):
     config, listed = make_cluster(start=False).config_path("hospital-00"), tmp_path / "list.txt"
     export = without_the_patient_file(*hospital(tmp_path, APART)["export"])
-    command = "node", "index", config, *export, "--exclude-patients", listed
+    command = "node", "index", config, "--offline", *export, "--exclude-patients", listed
     listed.write_text("M0\np1\n")
     refusal = " ".join(concordance(*command, check=False).stderr.split())
     assert "'M0' is to be excluded" in refusal

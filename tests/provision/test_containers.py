@@ -16,6 +16,7 @@ from concordance.files.settings import read_settings
 from concordance.node.config import NodeConfig
 from concordance.wire.tls import Credentials
 from tests.clusters import concordance, eventually
+from tests.node.test_restored_nodes import is_up
 
 ROOT = Path(__file__).parents[2]
 PROGRAM = sys.executable, "-m", "concordance"
@@ -34,14 +35,20 @@ def test_the_compose_files_commands_link_up_log_json_and_stop_in_order(make_clus
     places = {"/export": export, "/kit/hub.toml": cluster.config_path("hub-0")}
     places["/kit/node.toml"] = cluster.config_path("hospital-00")
     listed = re.findall(r"command: \[(.*)\]", (ROOT / "deploy/compose.yml").read_text())
-    *services, tools = ([places.get(word, word) for word in each.split(", ")] for each in listed)
-    assert "holds 1 document" in concordance(*tools).stdout
+    hub, node, tools = ([places.get(word, word) for word in each.split(", ")] for each in listed)
     with ExitStack() as stack:
         log = stack.enter_context((tmp_path / "log").open("a"))
-        processes = [subprocess.Popen([*PROGRAM, *each], stderr=log) for each in services]
-        for process in processes:
+        processes = []
+
+        def start(words):
+            processes.append(process := subprocess.Popen([*PROGRAM, *words], stderr=log))
             stack.callback(process.wait)
             stack.callback(process.kill)
+
+        start(hub)
+        eventually(lambda: is_up(cluster, "hub-0"), 60)
+        assert "holds 1 document" in concordance(*tools).stdout
+        start(node)
         eventually(lambda: "linked to hub-0" in (tmp_path / "log").read_text(), 60)
         for process in processes:
             process.terminate()

@@ -7,7 +7,8 @@ import urllib.request
 from pathlib import Path
 
 from concordance import __version__
-from tests.clusters import concordance
+from tests.clusters import concordance, eventually
+from tests.node.test_restored_nodes import is_up
 
 ROOT = Path(__file__).parents[2]
 DEPLOYED = [each for each in ROOT.glob("deploy/**/*") if each.is_file()]
@@ -43,8 +44,10 @@ def test_deploy_is_installed_with_the_package():
 
 def test_the_nightly_commands_run(shared_cluster, make_cluster, tmp_path):
     (tmp_path / "notes.csv").write_text("id,patient,text\nn1,p1,A cough.\n")
+    (cluster := make_cluster(hubs=1, start=False)).restart("hub-0", wait=False)
+    eventually(lambda: is_up(cluster, "hub-0"))
     places = {
-        "/etc/concordance/node/node.toml": make_cluster(start=False).config_path("hospital-00"),
+        "/etc/concordance/node/node.toml": cluster.config_path("hospital-00"),
         "/srv/concordance/export": tmp_path,
         "/etc/concordance/client.toml": shared_cluster.profile,
     }

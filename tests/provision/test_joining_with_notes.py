@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import sys
 
@@ -10,6 +11,7 @@ import pytest
 
 from concordance import ConcordanceError
 from concordance.cli.commands import joining
+from concordance.files.exclusions import read_exclusions
 from concordance.files.settings import read_settings
 from concordance.lab.cluster.ports import claim_port
 from concordance.lab.cluster.process import Process, stop_all
@@ -72,6 +74,19 @@ def test_one_command_runs_a_node_that_the_hubs_see(hubs, notes, tmp_path):
         stop_all([node])
     eventually(lambda: not node_status(hubs, "mercy").connected)
     assert indexed(tmp_path / "node") == PATIENTS - {"p0"}
+
+
+def test_i7_no_case_is_drawn_from_a_patient_whom_the_same_command_excludes(
+    hubs, notes, tmp_path, unexamined
+):
+    listed, out = sorted(PATIENTS)[5:], tmp_path / "cases.jsonl"
+    (path := tmp_path / "listed.txt").write_text("\n".join(listed))
+    options = {"draw_cases": out, "count": 4, "exclude_patients": [path], "run": False}
+    joining.join(tmp_path / "node", invited(hubs, "listing"), [notes], **options)
+    nights = {int(re.search(r"(\d+) nights", each)[1]) for each in out.read_text().splitlines()}
+    assert len(nights) == 4 and max(nights) < 5 + 2
+    assert read_exclusions(tmp_path / "cases.jsonl.exclusions.json", "either").ids > set(listed)
+    assert len(indexed(tmp_path / "node")) == 1
 
 
 def test_bad_input_leaves_the_invitation_unspent(hubs, notes, tmp_path, unexamined):

@@ -18,6 +18,8 @@ from concordance.wire.frames import Violation
 
 log = logging.getLogger(__name__)
 
+State = tuple[list[tuple[int, int]], int]
+
 
 class Snapshot(NamedTuple):
     """A deleted snapshot's name can be given out again, so its manifest's file tells them apart."""
@@ -37,27 +39,26 @@ class Bars:
 
     def __init__(self, excluded: ExclusionsFile) -> None:
         self._excluded = excluded
-        self._barred: dict[Snapshot, bool] = {}
+        self._cleared: dict[Snapshot, State | None] = {}  # the state in which each passed, if any
         self.with_excluded: set[Snapshot] = set()  # barred for their own content
         self.mark = 0  # the newest, for the hubs to keep
         self._heard: set[int] = set()  # the marks that hubs have shown
-        self.losses_heard = self.losses_checked = 0
+        self._losses = 0
 
     def is_barred(self, snapshot: Snapshot | None) -> bool:
-        """So is one that has not been checked yet."""
-        is_barred = snapshot is not None and self._barred.get(snapshot, True)
-        return is_barred or self.losses_checked < self.losses_heard
+        """So is one that has not been checked against the exclusions as they are now."""
+        return snapshot is not None and self._cleared.get(snapshot) != self.state()
 
-    def files(self) -> list[tuple[int, int]]:
-        """It changes whenever the exclusions may have."""
-        return [_identity(path) for path in self._excluded.files]
+    def state(self) -> State:
+        """It changes whenever the exclusions may have, or a hub shows that some are lost."""
+        return [_identity(path) for path in self._excluded.files], self._losses
 
     def hear_marks(self, marks: tuple[int, ...]) -> None:
         """If the exclusions lack one, no calibration is scored from this moment."""
         if self._heard.issuperset(marks):
             return
         try:
-            self.losses_heard += not self._excluded.hear(marks)
+            self._losses += not self._excluded.hear(marks)
         except OSError as error:
             raise Violation(f"knows of exclusions that this node has lost ({error})") from error
         self._heard.update(marks)
@@ -68,23 +69,23 @@ class Bars:
             self._excluded.hear({self.mark, *self._heard})  # if restored while it runs
             self.mark = self._excluded.newest_mark()
         for snapshot in filter(None, newest_first):
-            exclusions = None
+            exclusions, state = None, self.state()
             try:
                 exclusions = self._excluded.read()
                 snapshots.check_exclusions(snapshot.path, exclusions)
             except (ConcordanceError, OSError) as error:
-                if not self._barred.get(snapshot):
+                if self._cleared.get(snapshot, state) is not None:
                     log.warning(
                         "snapshot %s takes no part in calibrations, which need a newer one from "
                         "`node index`: %s",
                         snapshot.path.name,
                         error,
                     )
-                self._barred[snapshot] = True
+                self._cleared[snapshot] = None
                 if exclusions is not None and not isinstance(error, OSError):
                     self.with_excluded.add(snapshot)
             else:
-                self._barred[snapshot] = False
+                self._cleared[snapshot] = state
                 self.with_excluded.discard(snapshot)
 
 

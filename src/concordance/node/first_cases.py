@@ -120,6 +120,7 @@ def write_cases(
     words: int | None = None,
     kept: ExclusionsFile | None = None,
     given_by: str | None = None,
+    listed: Exclusions | None = None,  # more who must not be drawn, and are excluded with them
 ) -> None:
     """The cases' patients are `kept` as excluded, and only then is the file written.
 
@@ -131,6 +132,7 @@ def write_cases(
     omissions, cutter = Omissions(), CaseCutter(catalogue, words, options.sections_before_diagnosis)
     with snapshots.locked(data_dir) as scratch, replacing(out) as file:
         earlier = earlier_list.plus(kept.read() if kept else Exclusions())
+        earlier = earlier.plus(listed or Exclusions())
         for newest in snapshots.listed(data_dir)[-1:]:
             stored_names.require(newest)
         excluding = ExclusionFilter(earlier, sources=True, vouched=options.lists_give_every_name)
@@ -374,8 +376,7 @@ class CaseCutter:
             ),
         }
         self.remarks.update(remark for remark, holds in remarks.items() if holds)
-        words = word_count(question)
-        return LabelledQuestion(question, answer, fewest_words=words)
+        return LabelledQuestion(question, answer, fewest_words=max(word_count(question), 1))
 
     def _parts(self, text: str) -> tuple[str, str | None]:
         """What came before the diagnosis and, if a heading shows that, the verdict's sentence."""
@@ -459,6 +460,7 @@ def _before_verdict(sentences: list[str], names: list[set[str]]) -> list[str]:
 
 
 def _identifies(sentence: str, visit: Document, details: Details) -> bool:
-    has_detail = Facts(details.phrases).are_in(" ".join(folded_words(sentence)))
-    has_id = len(id := parted(visit.patient)[1]) >= _SHORTEST_ID and id in sentence
+    id = parted(visit.patient)[1].casefold()
+    has_detail = Facts([*details.phrases, id]).are_in(" ".join(folded_words(sentence)))
+    has_id = len(id) >= _SHORTEST_ID and id in sentence.casefold()
     return has_id or has_detail or bool(identifiers_in(sentence))

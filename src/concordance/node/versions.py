@@ -129,7 +129,7 @@ class ScorerVersions:
     def find(self, fingerprint: str, *, to_calibrate: bool = False) -> OpenScorer | None:
         """The scorer with this fingerprint. An empty one means that for the next calibration."""
         version = self._find(fingerprint)
-        if version and self._bars.is_barred(version.snapshot) and (to_calibrate or not fingerprint):
+        if version and (to_calibrate or not fingerprint) and self._bars.is_barred(version.snapshot):
             return None
         if version and version.snapshot and to_calibrate:
             self._use.scored.add(version.snapshot.path.name)
@@ -322,13 +322,9 @@ class ScorerVersions:
         checked = None
         while True:
             tried = [e for e in self._keys if e in self._versions or e in self._failures]
-            files, losses = self._bars.files(), self._bars.losses_heard
-            if checked != (state := (files, losses, tried)):
-                before = self.snapshots
+            if checked != (state := (self._bars.state(), tried)):
                 await in_thread(partial(self._bars.check, [e.snapshot for e in reversed(tried)]))
-                self._bars.losses_checked = losses
-                if self.snapshots != before:
-                    changed()
+                changed()
                 checked = state
             await asyncio.sleep(until_next_look_s(_LOOK_AT_DISK_S))
 

@@ -5,9 +5,8 @@ later list. A command that changes the exclusions shows every replica the change
 list is *saved* once a majority have that on disk. Each command first asks for their marks, and any
 majority has those of every saved list. The replicas get only marks, which are times, and no ids.
 
-Once a majority have replied to a node, it indexes nothing without one. Until then there may be no
-hubs yet, so a command goes on, and says so. Its snapshot serves only after a calibration, whose hub
-first shows the node every saved mark.
+So a node draws and indexes nothing without a majority, unless its operator says to. Even then a
+snapshot serves only after a calibration, whose hub first shows the node every saved mark.
 """
 
 import asyncio
@@ -15,7 +14,6 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from concordance.durable import write_durably
 from concordance.errors import ConcordanceError
 from concordance.node import snapshots
 from concordance.node.config import NodeConfig
@@ -29,33 +27,29 @@ from concordance.wire.dialling import dial
 from concordance.wire.tls import APPLYING, Credentials
 
 _PATIENCE_S = 5.0
-_HAS_WITNESSES = "has-witnesses"  # an empty file in `data_dir`
 
 
 @contextmanager
 def witnessed(
-    config: NodeConfig, tell: Callable[[str], None], *, needs_majority: bool = False
+    config: NodeConfig, tell: Callable[[str], None], *, needs_majority: bool
 ) -> Iterator[None]:
     """Has the block refuse a file of exclusions that lacks a saved list, and saves any change."""
     book = AddressBook(config.consortium, config.tls.authority, config.data_dir)
     kept, count = ExclusionsFile.of(config), len(book.consortium.hubs)
     majority = count // 2 + 1
-    has_witnesses = config.data_dir / _HAS_WITNESSES
 
     def compare(mark: int) -> int:
         replies = asyncio.run(_ask_replicas(config, book, mark))
         kept.hear({each for marks in replies for each in marks})
-        if len(replies) >= majority and not has_witnesses.exists():
-            write_durably(has_witnesses, b"")
         return len(replies)
 
     with snapshots.locked(config.data_dir):
         replied = compare(before := kept.mark_to_show())
-    if needs_majority and replied < majority and has_witnesses.exists():
+    if needs_majority and replied < majority:
         raise ConcordanceError(
             f"only {replied} of {count} replicas replied, so nothing shows "
             "that this node has lost no exclusions, and nothing was done. Try again when the hubs "
-            "are back. If you know that the node was not restored, pass --offline"
+            "are up. If you know that the node was not restored, pass --offline"
         )
     yield
     if has_changed := (mark := kept.mark_to_show()) != before:
@@ -102,10 +96,7 @@ class _Showing:
         self.kept: tuple[int, ...] | None = None
 
     def opened(self, channel: Channel) -> None:
-        if channel.runs_0_6:
-            channel.close("keeps only the marks that a running node shows")
-        else:
-            channel.send(tickets.MarkShown(self._mark))
+        channel.send(tickets.MarkShown(self._mark))
 
     def received(self, channel: Channel, batch: list[Any]) -> None:
         for message in batch:

@@ -417,15 +417,15 @@ class LabelledQuestion(_Answers, omit_defaults=True):
     # As an export gives it. The case is then that stored one, whatever its wording and answer.
     lasting_id: Annotated[str, Meta(pattern=CASE_ID_PATTERN)] | None = None
     given_by: Name | None = None  # the hospital
-    # From `node cases`. Its node scores no calibration if it has forgotten whom it then excluded.
+    # From `node cases` or `node index`. Its node scores no calibration if it has lost that list.
     draw_mark: Annotated[str, Meta(pattern=DRAW_PATTERN)] | None = None
     findings: Findings | None = None  # as in an `AskRequest`
     phenopacket: Phenopacket | None = None  # likewise. Its diagnosis stands in for `answer`.
 
     @property
     def is_drawn(self) -> bool:
-        """Whether it bears a mark of `node cases`."""
-        return bool(self.fewest_words or self.draw_mark)
+        """Whether `node cases` made it. A typed case may have a `draw_mark` too."""
+        return bool(self.fewest_words)
 
 
 class StoredCase(Struct, omit_defaults=True):

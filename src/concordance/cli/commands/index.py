@@ -70,6 +70,12 @@ Reference = Annotated[
 LagDays = Annotated[
     int, Option(min=0, max=3_650, help="State that the sources have no note of the last N days.")
 ]
+# Works while the hubs are down, or before there are any. Off because a restored node could then
+# draw or index excluded patients. Give it for a node that was never restored. See
+# journal/exclusions-file.md.
+Offline = Annotated[
+    bool, Option("--offline", help="Go on though too few replicas confirm the exclusions.")
+]
 CasesCatalogue = Annotated[
     Path | None, Option(metavar="FILE", help="The consortium's, which gives codes their names.")
 ]
@@ -101,7 +107,7 @@ def init(
     in_kit = ExclusionsFile.of(msgspec.structs.replace(settings, exclusions=None))
     with snapshots.locked(kept.data_dir):
         kept.take_over(in_kit)
-    with witnessed(settings, warn), snapshots.locked(kept.data_dir):
+    with witnessed(settings, warn, needs_majority=False), snapshots.locked(kept.data_dir):
         if not any(lists := (exclude_patients, exclude_notes, exclude)):
             kept.require_current()
         kept.write(exclusions := kept.found().plus(listed_ids(*lists)), is_everyone=any(lists))
@@ -141,11 +147,7 @@ def index(
             help="Accept under half of the last snapshot's documents, patients or coded documents.",
         ),
     ] = False,
-    # Indexes while the hubs are down. Off because a restored node could then index excluded
-    # patients, though no such snapshot would serve. See journal/exclusions-file.md.
-    offline: Annotated[
-        bool, Option("--offline", help="Go on though too few replicas confirm the exclusions.")
-    ] = False,
+    offline: Offline = False,
 ) -> None:
     """Index all of the hospital's documents as a new snapshot. The node may keep running."""
     from rich.console import Console
@@ -222,6 +224,7 @@ def cases(
     quotes: Quotes = None,
     skip_without_patient: SkipWithoutPatient = False,
     header: HeaderOption = None,
+    offline: Offline = False,
 ) -> None:
     """Draw labelled cases from coded visits, for review, and exclude their patients."""
     from concordance.files.plain import Columns
@@ -231,7 +234,8 @@ def cases(
     settings = read_settings(config, NodeConfig)
     columns = Columns(id_column, text_column, patient_column, diagnoses_column)
     options = read_options(settings, columns, quotes, skip_without_patient)
-    draw(settings, sources, out, options, conditions_in(catalogue, header), count, words)
+    conditions = conditions_in(catalogue, header)
+    draw(settings, sources, out, options, conditions, count, words, listed=None, offline=offline)
     say(
         "The node remembers these patients as excluded. Its index still holds them until "
         "`concordance node index` runs again, and until then it takes no part in a calibration."
@@ -254,15 +258,18 @@ def draw(
     conditions: "Catalogue | None",
     count: int | None,
     words: int,
+    *,
+    listed: "Exclusions | None",
+    offline: bool,
 ) -> None:
-    """Writes the cases, and says what to do before they are sent."""
+    """Writes the cases, of nobody who is excluded or `listed`, and says what to do with them."""
     from concordance.node.exclusions_file import ExclusionsFile
     from concordance.node.first_cases import write_cases
     from concordance.node.witnesses import witnessed
 
     kept, paths = ExclusionsFile.of(settings), _paths(sources)
-    with witnessed(settings, warn):
-        terms = conditions, count, say, words, kept, settings.name
+    with witnessed(settings, warn, needs_majority=not offline):
+        terms = conditions, count, say, words, kept, settings.name, listed
         write_cases(settings.data_dir, paths, out, options, *terms)
     say(
         "These cases will leave the hospital: the hubs store them, and every hospital sees their "

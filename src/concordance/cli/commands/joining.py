@@ -56,6 +56,7 @@ def join(
     skip_without_patient: steps.SkipWithoutPatient = False,
     lag_days: steps.LagDays = 0,
     header: HeaderOption = None,
+    offline: steps.Offline = False,
 ) -> None:
     """Join a consortium. With notes, also index them, check the set-up and run the node.
 
@@ -90,9 +91,10 @@ def join(
         draw_cases = None
     elif draw_cases:
         first_cases.check_out(draw_cases, notes)
+    listed = steps.listed_ids(*lists)
     if invitation.exists():
         lagged, _ = steps.lagging(options, lag_days)
-        coded = _rehearse(settings, notes, reference, steps.listed_ids(*lists), lagged)
+        coded = _rehearse(settings, notes, reference, listed, lagged)
         if draw_cases and not coded:
             raise ConcordanceError(
                 "no note has a coded diagnosis to draw a case from; leave out --draw-cases"
@@ -102,7 +104,8 @@ def join(
         if _is_new(settings):
             steps.init(config)  # with no list, which would overrule any that the hubs know of
     if draw_cases:
-        steps.draw(settings, notes, draw_cases, options, conditions, count, words)
+        terms = options, conditions, count, words
+        steps.draw(settings, notes, draw_cases, *terms, listed=listed, offline=offline)
     steps.index(
         config,
         notes,
@@ -115,6 +118,7 @@ def join(
         quotes=quotes,
         skip_without_patient=skip_without_patient,
         lag_days=lag_days,
+        offline=offline,
     )
     _examine(config)
     say(f"The node is set up. Delete the invitation. `concordance node run {config}` starts it.")

@@ -73,9 +73,9 @@ class ExclusionMarks:
         self._waiting[name] = mark, reply
 
     def note_saved(self, on_disk: Mapping[str, list[int]]) -> None:
-        """Call it often, with what the disk has of `heard`."""
+        """Call it often, with what the disk has of `heard`. A mark too old to keep isn't awaited."""
         for name, (mark, reply) in list(self._waiting.items()):
-            if not mark or mark in on_disk.get(name, ()):
+            if mark in on_disk.get(name, ()) or mark not in self.heard.get(name, ()):
                 del self._waiting[name]
                 reply(MarksKept(self.of(name)))
 
