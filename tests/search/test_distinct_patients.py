@@ -1,4 +1,4 @@
-"""Floors count distinct patients. No catalogue, and no patient's many notes, can stand in for more."""
+"""Floors count distinct patients, whatever the catalogue, and however many notes one has."""
 
 import random
 from collections import defaultdict

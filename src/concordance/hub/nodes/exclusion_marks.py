@@ -73,7 +73,7 @@ class ExclusionMarks:
         self._waiting[name] = mark, reply
 
     def note_saved(self, on_disk: Mapping[str, list[int]]) -> None:
-        """Call it often, with what the disk has of `heard`. A mark too old to keep isn't awaited."""
+        """Call it often, with what the disk has of `heard`. No dropped mark is awaited."""
         for name, (mark, reply) in list(self._waiting.items()):
             if mark in on_disk.get(name, ()) or mark not in self.heard.get(name, ()):
                 del self._waiting[name]
