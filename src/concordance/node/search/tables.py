@@ -12,6 +12,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from concordance.node.search.arithmetic import Integers, ranges
 from concordance.node.search.blurring import chooser_for_a_table
@@ -123,7 +124,7 @@ class _Floor:
         self.floor = floor
         self._passed = [_as_features(np.empty(0, np.uint32))]
 
-    def admit(self, features: Features, patients: Integers) -> np.ndarray:
+    def admit(self, features: Features, patients: Integers) -> NDArray[np.bool_]:
         """Which of them pass, given how many distinct patients have each."""
         self._passed.append(features.some(passes := patients >= self.floor))
         return passes
