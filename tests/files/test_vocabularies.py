@@ -7,7 +7,7 @@ import pytest
 
 from concordance.files.streams import UnreadableFile
 from concordance.files.vocabularies import read_vocabulary
-from concordance.reading.findings import Finding
+from concordance.reading.findings import Finding, as_question
 from concordance.reading.vocabulary import Vocabulary, compiled
 
 OBO = """format-version: 1.2
@@ -112,3 +112,80 @@ def test_a_file_that_is_no_vocabulary_says_why(read, name, text, cause):
 
 def test_an_ontologys_last_line_needs_no_end(read):
     assert read(a_obo=OBO.rstrip()).digest == read(a_obo=OBO).digest
+
+
+def vocabulary_of(tmp_path, name, text):
+    (path := tmp_path / name).write_text(text)
+    return Vocabulary(compiled(read_vocabulary([path])))
+
+
+def value_set(*concepts):
+    contains = [dict(zip(("system", "code", "display"), e, strict=True)) for e in concepts]
+    return json.dumps({"resourceType": "ValueSet", "expansion": {"contains": contains}})
+
+
+def test_a_number_in_a_text_is_no_code(tmp_path):
+    table = "id,name\n1,Seizure\n38.5,Jaundice\n386661006,Fever\n"
+    vocabulary = vocabulary_of(tmp_path, "a.csv", table)
+    assert vocabulary.reworded("1. hot (38.5), 386661006") == "1. hot (38.5), Fever"
+    assert "Seizure" in vocabulary.reworded(as_question([Finding(code="1")]))
+
+
+def test_a_column_about_synonyms_has_none(tmp_path):
+    table = (
+        "name,translation_value,synonym_type,translation_language\nJaundice,Gelbsucht,exact,de\n"
+    )
+    reworded = vocabulary_of(tmp_path, "a.csv", table).reworded("exact, de novo, Gelbsucht")
+    assert reworded == "exact, de novo, Jaundice"
+
+
+def test_a_tests_name_stays_so_that_its_value_is_read(tmp_path):
+    table = "name,synonyms\nThyrotropin in Serum,TSH|thyroid hormone test\n"
+    reworded = vocabulary_of(tmp_path, "a.csv", table).reworded("TSH 40, thyroid hormone test")
+    assert reworded == "TSH 40, Thyrotropin in Serum"
+
+
+def test_a_code_is_one_finding_only_within_its_system(tmp_path):
+    concepts = value_set(
+        ("http://hl7.org/fhir/sid/icpc-2", "A03", "Fever"),
+        ("http://hl7.org/fhir/sid/icd-10", "A03", "Shigellosis"),
+        ("http://example.org/local", "Xa1", "Cough"),
+        ("http://example.org/local", "XA1", "Rash"),
+        ("http://loinc.org", "5802-4", "Urine nitrite"),
+    )
+    reworded = vocabulary_of(tmp_path, "a.json", concepts).reworded
+    assert (
+        reworded("Shigellosis, Rash, A03, LOINC:5802-4") == "Shigellosis, Rash, A03, Urine nitrite"
+    )
+    coded = as_question([Finding(code="http://hl7.org/fhir/sid/icd-10|A03")])
+    assert "Shigellosis" in reworded(coded)
+
+
+def test_an_ontology_is_read_as_its_format_says(tmp_path):
+    text = """! A comment
+format-version: 1.2
+
+[Term]
+id: XO:0000001
+name: Hypotonia
+synonym: "Central floppiness" NARROW []
+synonym: "Weak grip" EXACT obsolete_synonym []
+synonym: "Low tone" [] {source=local}
+
+[Term]
+id: XO:0000001
+synonym: "Limpness"
+
+[Term]
+id: XO:0000002
+is_obsolete: true
+replaced_by: XO:0000003
+
+[Term]
+id: XO:0000003
+is_obsolete: true
+replaced_by: XO:0000001
+"""
+    reworded = vocabulary_of(tmp_path, "a.obo", text).reworded
+    assert reworded("No central floppiness. Weak grip") == "No central floppiness. Weak grip"
+    assert {*map(reworded, ("Low tone", "Limpness", "XO:0000002"))} == {"Hypotonia"}

@@ -3,7 +3,7 @@
 import io
 import re
 import tomllib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from importlib.resources import files
 from pathlib import Path
@@ -23,6 +23,20 @@ from concordance.wire.codes import system_named
 _NAMES = "name", "text", "label", "display"
 _CODES = "code", "codes", "id"
 _WORDINGS = re.compile(r"(synonym|short.?form|abbreviation|translation)s?([\W_].*|\d+)?")
+_ABOUT_WORDINGS = re.compile(  # as in "synonym type"
+    r"(?:.*[\W_])?(?:type|kind|scope|lang|language|locale|source|status|id|code|date|author|count"
+    r"|comment|note|confidence|precision|provider|category|xref)s?"
+)
+# OBO 1.2 allows these, and the parser does not: comments, no scope, and modifiers with no quotes.
+_QUOTED = r'"(?:[^"\\\n]|\\.)*+"'
+_STRICTER = [
+    (re.compile(r"(?m)^[ \t]*!.*"), ""),
+    (re.compile(rf"(?m)^(synonym: *{_QUOTED}) *(?=\[|\r?$)"), r"\1 RELATED "),
+    (re.compile(r'(?m)^(synonym: .*" RELATED )(?=\r?$)'), r"\1[]"),
+    (re.compile(r'(?m) \{[^{}"\n]*=[^{}"\n]*\}(?= *(?:!.*)?\r?$)'), ""),
+]
+_WITHDRAWN = re.compile("(?i)obsolete|discard|deprecated")  # in a synonym's type
+_PREFIXES = {"http://loinc.org": "LOINC"}
 
 
 def read_vocabulary(paths: Sequence[Path]) -> list[Term]:
@@ -65,51 +79,65 @@ def _checked(path: Path, term: Term) -> Term:
 
 def _from_obo(path: Path, text: str) -> Iterator[Term]:
     """An obsolete term's code leads to the term that replaces it, if there is just one."""
+    for loose, strict in _STRICTER:
+        text = loose.sub(strict, text)
     try:
         frames = fastobo.loads(f"{text}\n", threads=1)  # its last line must end too
     except SyntaxError as error:
         raise error_at(path, error.lineno or 1, f"this is not OBO: {error.msg}") from None
-    terms, former = [], defaultdict[str, list[str]](list)
+    terms, obsolete, successors = dict[str, Term](), set[str](), defaultdict[str, list[str]](list)
     for frame in (each for each in frames if isinstance(each, obo.TermFrame)):
-        term, successors, is_obsolete = Term("", [str(frame.id)]), [], False
+        term = terms.setdefault(id := str(frame.id), Term("", [id]))  # it may have several stanzas
         for clause in frame:
             match clause:
                 case obo.NameClause():
                     term.name = clause.name
                 case obo.AltIdClause():
                     term.codes.append(str(clause.alt_id))
-                case obo.SynonymClause(synonym=synonym) if synonym.scope == "BROAD":
+                case obo.SynonymClause(synonym=synonym) if _WITHDRAWN.search(str(synonym.type)):
+                    pass
+                case obo.SynonymClause(synonym=synonym) if synonym.scope in ("BROAD", "NARROW"):
                     term.broader.append(synonym.desc)
                 case obo.SynonymClause(synonym=synonym):
                     is_sure = synonym.scope == "EXACT" and not is_short_form(synonym.desc)
                     (term.synonyms if is_sure else term.related).append(synonym.desc)
-                case obo.IsObsoleteClause():
-                    is_obsolete = clause.obsolete
+                case obo.IsObsoleteClause() if clause.obsolete:
+                    obsolete.add(id)
                 case obo.ReplacedByClause():
-                    successors.append(str(clause.term))
-        if not is_obsolete and term.name:
-            terms.append(term)
-        elif len(successors) == 1:
-            former[successors[0]] += term.codes
-    taken = {code for each in terms for code in each.codes}
-    for each in terms:
-        each.codes += [code for code in former[each.codes[0]] if code not in taken]
-        yield each
+                    successors[id].append(str(clause.term))
+    current = {id: each for id, each in terms.items() if each.name and id not in obsolete}
+    taken = {code for each in current.values() for code in each.codes}
+    for id, each in terms.items():
+        passed = set[str]()
+        while id not in current and id not in passed and len(successors[id]) == 1:
+            passed.add(id)
+            [id] = successors[id]
+        if passed and id in current:
+            current[id].codes += [code for code in each.codes if code not in taken]
+    yield from current.values()
 
 
 def _from_fhir(path: Path, text: str) -> Iterator[Term]:
     """A code is known alone, after its system's address and a bar, and as in `LOINC:2823-3`."""
-    for each in fhir_entries(path, text, Omissions()):
+    entries = [*fhir_entries(path, text, Omissions())]
+    cases = Counter((system, id.upper()) for system, id in {(e.system, str(e.id)) for e in entries})
+    for each in entries:
         code, system = str(each.id), each.system or ""
-        spellings = [f"{system}|{code}", f"{system_named(system)}:{code}"] if system else []
-        yield Term(each.text, [code, *spellings], each.synonyms)
+        prefix = _PREFIXES.get(system.rstrip("/")) or system_named(system)
+        codes = [code, f"{system}|{code}", f"{prefix}:{code}"] if system else [code]
+        # Codes are matched whatever their case, so two that differ only in that can't be.
+        yield Term(each.text, codes if cases[each.system, code.upper()] == 1 else [], each.synonyms)
 
 
 def _from_table(path: Path, text: str) -> Iterator[Term]:
     table = CsvRows(path, io.StringIO(text), [(each,) for each in _NAMES])
     named = table.names.index(table.layout[0])
     coded = [at for at, name in enumerate(table.names) if name in _CODES]
-    worded = [at for at, name in enumerate(table.names) if _WORDINGS.fullmatch(name)]
+    worded = [
+        at
+        for at, name in enumerate(table.names)
+        if _WORDINGS.fullmatch(name) and not _ABOUT_WORDINGS.fullmatch(name)
+    ]
     if not (coded or worded):
         cause = "it needs a column `code`, `synonyms`, `short forms` or `translations` too"
         raise error_at(path, table.header_line, cause)

@@ -27,6 +27,7 @@ from concordance.reading.findings import Finding, as_question, findings_given, t
 from concordance.reading.questions import FIRST_READER, read_question
 from concordance.reading.terminal_codes import without_terminal_codes
 from concordance.reading.terms.letters import UNSPACED, decomposed, unaccented
+from concordance.reading.values.results import TESTS
 from concordance.reading.vocabulary_terms import LONGEST_WORDING, Term
 
 LONGEST_QUESTION = 20_000  # that a node takes. Rewording stops short of it.
@@ -45,6 +46,7 @@ _BETWEEN_ITEMS, _BETWEEN_SENTENCES = frozenset(",;.\n()[]"), frozenset(";.\n")
 _DENIALS = "no ", "not ", "without "
 _BESIDE_ITS_CODE = re.compile(r" *(?:([(\[])|[-:=])? *")
 _BLANK_LINE = re.compile(r"\n[ \t\r]*\n")
+_NUMBER = re.compile(r"\d{1,5}(?:\.\d+)?")  # as a list's or a value
 _BROADER = 3  # the last rank of a wording
 _CACHED = 10_000
 
@@ -57,6 +59,7 @@ class _Stored(Struct, array_like=True):
     meanings: list[Meaning]
     codes: dict[str, Meaning]
     prefixes: list[str]  # of the codes
+    numbers: dict[str, Meaning] = {}  # codes that a text could have for another reason
 
 
 class _Found(NamedTuple):
@@ -73,13 +76,21 @@ def compiled(terms: Iterable[Term]) -> bytes:
     names: list[str] = []
     codes: dict[str, Meaning] = {}
     ranked = defaultdict[str, set[tuple[int, int]]](set)
+    of_a_system = set[str]()  # the codes of the terms that name theirs
     for term in terms:
         own, name = list(map(_as_code, term.codes)), " ".join(term.name.split())
-        place = next((codes[each] for each in own if each in codes), None)
+        has_system = any("|" in each for each in own)
+        shared = {each for each in own if has_system and each in of_a_system and ":" not in each}
+        place = next((codes[each] for each in own if each in codes and each not in shared), None)
         if not isinstance(place, int):
             place = places.setdefault(_as_wording(name), len(names))
             names += [name] * (place == len(names))
         codes |= {each: place for each in own if each not in codes}
+        for each in shared:  # two systems have it, so alone it may mean either
+            earlier = codes[each]
+            either = sorted({place, *(earlier if isinstance(earlier, tuple) else [earlier])})
+            codes[each] = tuple(either) if either[1:] else place
+        of_a_system.update(own * has_system)
         kinds = [names[place]], [name, *term.synonyms], term.related, term.broader
         for rank, texts in enumerate(kinds):
             for text in texts:
@@ -88,10 +99,15 @@ def compiled(terms: Iterable[Term]) -> bytes:
                     ranked[wording.lower()].add((rank, place))
     if not names:
         return b""
-    wordings = sorted(ranked)
+    # A test's name must stay, or the value after it would get no level.
+    tests = {_as_wording(each) for each in TESTS}
+    wordings = sorted(each for each in ranked if each.lower() not in tests)
+    numbers = {each: codes.pop(each) for each in [*codes] if _NUMBER.fullmatch(each)}
     meanings = [_meaning(ranked[each]) for each in wordings]
     prefixes = sorted({found[1] for each in codes if (found := _CODE.match(each))})
-    return zlib.compress(msgpack.encode(_Stored(names, wordings, meanings, codes, prefixes)))
+    return zlib.compress(
+        msgpack.encode(_Stored(names, wordings, meanings, codes, prefixes, numbers))
+    )
 
 
 class Vocabulary:
@@ -166,7 +182,8 @@ class Vocabulary:
         return finding if text == finding.text else replace(finding, text=text)
 
     def _of_code(self, code: str | None) -> Meaning | None:
-        return self._own.codes.get(_as_code(code)) if code else None
+        key = _as_code(code or "")
+        return self._own.codes.get(key, self._own.numbers.get(key))
 
     def _in_names(self, text: str, room: int, *, is_typed: bool) -> str:
         pieces, last = list[str](), _Found(0, 0, ())
@@ -228,7 +245,7 @@ class Vocabulary:
         """Without a prefix it could be a value, so it must be an item of its own."""
         if (prefixed := _CODE.match(token)) and prefixed[1].upper() in self._own.prefixes:
             return self._own.codes.get(_as_code(token), ())
-        return self._of_code(token) if is_alone and token[-1].isdigit() else None
+        return self._own.codes.get(_as_code(token)) if is_alone and token[-1].isdigit() else None
 
     def _wordings_from(self, words: list[str], first: int) -> Iterator[tuple[int, str, Meaning]]:
         """Shortest first, each with the place of its last word."""

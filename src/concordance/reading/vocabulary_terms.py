@@ -17,4 +17,4 @@ class Term(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     codes: list[Wording] = []
     synonyms: list[Wording] = []  # with short forms and translations
     related: list[Wording] = []  # looser ones, which yield to any other term's synonym
-    broader: list[Wording] = []  # a patient who has one may not have this, so it is only suggested
+    broader: list[Wording] = []  # or narrower. It is not the same finding, so it is only suggested.
