@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from collections.abc import Callable
 from html import unescape
 from html.parser import HTMLParser
 from typing import NamedTuple
@@ -64,10 +65,20 @@ class NoText(Exception):
 
 def plain_text(note: str, conventions: Conventions = UNSETTLED) -> str:
     """For a note whose source doesn't say how it is written. Prose comes back as it is."""
-    return with_plain_answers(_without_markup(without_terminal_codes(note)), conventions)
+    return with_plain_answers(without_markup(note, without_tags), conventions)
 
 
-def _without_markup(note: str) -> str:
+def without_tags(note: str, *, marks_headings: bool = False) -> str:
+    """One that has no HTML comes back as it is."""
+    if "<" not in note or not _HTML.search(note):
+        return note
+    html = note if _LAID_OUT.search(note) else f"<pre>{note}"
+    return html_text(html, marks_headings=marks_headings)
+
+
+def without_markup(note: str, otherwise: Callable[[str], str]) -> str:
+    """Undoes escapes and RTF. What is no RTF is then read by `otherwise`."""
+    note = without_terminal_codes(note)
     if "_x000" in note or "\\.br" in note:
         note = _ESCAPED_BREAK.sub("\n", _SPARE_RETURN.sub("", note))
     if "\\" in note:
@@ -77,9 +88,7 @@ def _without_markup(note: str) -> str:
         before, *documents = _RTF_START.split(note)
         if documents:
             return "\n".join([before, *map(_rtf_text, documents)]).strip()
-    if "<" in note and _HTML.search(note):
-        return html_text(note if _LAID_OUT.search(note) else f"<pre>{note}")
-    return note
+    return otherwise(note)
 
 
 def _is_escaped(note: str) -> bool:
@@ -103,11 +112,17 @@ def _rtf_text(rtf: str) -> str:
     return text.replace("|\n", _LINE).replace("|", _CELL)
 
 
-def html_text(html: str) -> str:
-    """What a browser shows, less what is struck out, laid out as a typist would."""
+def html_text(html: str, *, marks_headings: bool = False) -> str:
+    """What a browser shows, less what is struck out, laid out as a typist would.
+
+    If it `marks_headings`, they start as Markdown's do.
+    """
     page = _read(html, StyleSheets())
     if page.sheets:  # a later sheet may show what an earlier one hides
         page = _read(html, StyleSheets(page.sheets, html))
+    for at, level in page.headings.items() if marks_headings else ():
+        words = page.pieces[at].lstrip("\n -")
+        page.pieces[at] = f"\n\n{'#' * level} {words}"
     return "".join(page.pieces).lstrip()
 
 
@@ -159,6 +174,7 @@ class _Page(HTMLParser):
         self._options = 0  # of that menu
         self._row_above = range(0)  # in the pieces
         self.sheets: list[tuple[str, str]] = []
+        self.headings: dict[int, int] = {}  # their levels, by their first pieces
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         for each in reversed(self._open[-_DEEPEST_UNCLOSED:]) if tag in {"tr", *_CELLS} else ():
@@ -304,6 +320,8 @@ class _Page(HTMLParser):
             self.pieces[ended.start] = _LINE + (f"- {words}" if words[0].islower() else words)
         if ended.tag in _HEADINGS:
             self._heading_end = len(self.pieces)
+        if ended.tag in _HEADINGS and ended.tag[1].isdigit():
+            self.headings[ended.start] = int(ended.tag[1])
 
     def _lists_denials(self, ended: _Element) -> bool:
         """Whether it is a table or a single sentence, right below a heading such as "Ruled out"."""

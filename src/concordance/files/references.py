@@ -9,8 +9,9 @@ from pathlib import Path
 
 import msgspec
 
-from concordance.files.markup import NoText, plain_text
+from concordance.files.markup import NoText, without_markup
 from concordance.files.omissions import Omissions
+from concordance.files.outlines import outlined, title_in
 from concordance.files.parquet import ParquetRows
 from concordance.files.plain import PATIENT_FOLDER, Columns
 from concordance.files.rows import NULLS, CsvRows, as_name, json_rows
@@ -24,6 +25,7 @@ from concordance.files.streams import (
     read_text,
 )
 from concordance.reading.conventions import Conventions
+from concordance.reading.forms import with_plain_answers
 from concordance.reading.identifiers import identifiers_in
 
 MAX_CHARACTERS = 10_000_000
@@ -92,8 +94,9 @@ def reference_in(
         raise ValueError(f"the title and the text of {id!r} must be strings")
     if len(written) > MAX_CHARACTERS:
         raise ValueError(f"the text of {id!r} is over {MAX_CHARACTERS:,} characters")
+    title = title or title_in(written)
     try:
-        text = plain_text(written, _PROSE)
+        text = with_plain_answers(without_markup(written, outlined), _PROSE)
     except NoText as reason:
         omissions.add(f"reference documents {reason}", id)
         return None

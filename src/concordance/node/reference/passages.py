@@ -7,7 +7,7 @@ from typing import NamedTuple
 from concordance.files.references import Reference
 
 _PASSAGE_WORDS, _HEADING_WORDS = 160, 24
-_MARKED_HEADING = re.compile(r"(?m)^#{1,6} +(\S.*)\n?")
+_MARKED_HEADING = re.compile(r"(?m)^(#{1,6}) +(\S.*)\n?")
 
 
 class Passage(NamedTuple):
@@ -18,20 +18,26 @@ class Passage(NamedTuple):
 
 
 def passages_of(document: Reference) -> Iterator[Passage]:
-    """Without a title, a short first line is one. A Markdown heading starts a section.
+    """Without a title, a short first line is one, unless it heads one section among its like.
 
-    A section is under its own heading, and its passages mention the document's title.
+    A section is under its own Markdown heading, and mentions the title and the headings above.
     """
     title, text = document.title, document.text.strip()
     first, _, rest = text.partition("\n")
-    if not title and rest and len(first.split()) <= _HEADING_WORDS:
+    depth = len(first) - len(first.lstrip("#"))
+    is_one_of_several = depth and re.search(rf"(?m)^#{{1,{depth}}} ", rest)
+    if not (title or is_one_of_several) and rest and len(first.split()) <= _HEADING_WORDS:
         title, text = first.lstrip("# "), rest
     opening, *sections = _MARKED_HEADING.split(text)
-    for body in _pieces(opening) or [""]:
+    for body in _pieces(opening) or [""] * bool(title or not sections):
         yield Passage(_short(title), body)
-    for heading, section in zip(sections[::2], sections[1::2], strict=True):
+    path = {0: _short(title)}  # by level
+    for marks, heading, section in zip(sections[::3], sections[1::3], sections[2::3], strict=True):
+        path = {level: each for level, each in path.items() if level < len(marks)}
+        above = "".join(f"{each}.\n" for each in dict.fromkeys(path.values()) if each)
+        path[len(marks)] = _short(heading)
         for body in _pieces(section) or [""]:
-            yield Passage(_short(heading), f"{_short(title)}.\n{body}" if title else body)
+            yield Passage(_short(heading), above + body)
 
 
 def _short(heading: str) -> str:
