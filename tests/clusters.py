@@ -29,9 +29,9 @@ def at_length(question):
 def calibrate(cluster, questions=500, terse=False, **settings):
     """Calibrate on the first few questions that some hospital can answer."""
     known = [each for each in labelled(cluster, "calibration") if each.group != "rare"]
-    if terse:  # as many again, each as one word, which prove the short questions
-        for each in known[questions : 2 * questions]:
-            each.question = each.question.replace(" ", "/")
+    if terse:  # as many again, of a few words of their own, which prove any short question
+        for at, each in enumerate(known[questions : 2 * questions]):
+            each.question = " ".join(f"w{at}x{word}" for word in range(1 + at % 5))
         questions *= 2
     with Client.from_profile(cluster.profile) as client:
         return client.calibrate(CalibrationRequest(questions=known[:questions], **settings))

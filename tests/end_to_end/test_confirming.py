@@ -1,6 +1,7 @@
 """Confirming diagnoses on real processes: who may, what lasts, and what the hubs make of them."""
 
 import json
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -176,7 +177,7 @@ def watched(cluster, confirmed):
 
 
 def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts(cluster, client):
-    calibrate(cluster, 499, terse=True)  # other labelled questions, so the count starts afresh
+    calibrate(cluster, 499)  # other labelled questions, so the count starts afresh
     assert client.status().live_coverage is None
     asked = [(client.ask(each.question), each) for each in cases(cluster)[10:130]]
     unconfirmed = next(answer for answer, _ in asked if answer.sampled)
@@ -200,16 +201,20 @@ def test_live_coverage_counts_the_sample_and_changed_questions_raise_both_alerts
         confirm_all(client, [(answer.answer_id, question, missed) for answer in sampled])
 
     # Seven misses in a row raise the alert, but these nine are copies of three patients.
-    for day in "Monday", "Tuesday", "Friday":
-        confirm_misses(f"my tummy has felt funny ever since {day}", 3)
+    usual = cases(cluster)[130].question
+    for each in cases(cluster)[131:134]:
+        confirm_misses(each.question, 3)
     assert watched(cluster, len(counted) + 9) == [set()] * 3
     assert client.status().live_coverage.repeats >= 6
-    confirm_misses("my tummy feels funny", 15)  # so few words may be fifteen patients'
+    confirm_misses(
+        ",".join(re.findall(r"[\w-]+", usual)), 15
+    )  # so few words may be fifteen patients'
     assert watched(cluster, len(counted) + 24) == [{"coverage_low"}] * 3
 
-    calibrate(cluster, 498, terse=True)
+    calibrate(cluster, 498)
     assert watched(cluster, 0) == [set()] * 3
-    reworded = [(client.ask(text := f"my tummy feels funny{'!' * n}"), text) for n in range(150)]
+    odd = f"{usual} My tummy feels funny, wobbly, gurgly, squiffy, woozy and generally peculiar"
+    reworded = [(client.ask(text := f"{odd} {n}"), text) for n in range(150)]
     misses = [
         (answer.answer_id, text, next(name for name in names if not answer.holds(name)))
         for answer, text in reworded
