@@ -150,7 +150,7 @@ class Story:
     def _weather_storms(self):
         consortium = self.consortium
         with (
-            watching_replicas(consortium.cluster, self.history, every_s=2),
+            watching_replicas(consortium.cluster, self.history),
             calling(consortium.cluster, self.history, _RATE_PER_S),
         ):
             for _ in range(_STORMS):

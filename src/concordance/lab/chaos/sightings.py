@@ -3,10 +3,9 @@
 import hashlib
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -29,16 +28,11 @@ def client_of(cluster: Cluster, hub: str) -> Client:
 
 
 @contextmanager
-def watching_replicas(
-    cluster: Cluster, history: History, every_s: float = _LOOK_EVERY_S
-) -> Iterator[None]:
+def watching_replicas(cluster: Cluster, history: History) -> Iterator[None]:
     """The block should end with every replica running."""
     stopping = threading.Event()
     with ThreadPoolExecutor(len(cluster.hubs)) as threads:
-        watches = [
-            threads.submit(_watch, cluster, hub, history, partial(stopping.wait, every_s))
-            for hub in cluster.hubs
-        ]
+        watches = [threads.submit(_watch, cluster, hub, history, stopping) for hub in cluster.hubs]
         try:
             yield
         finally:
@@ -50,9 +44,9 @@ def watching_replicas(
         list(threads.map(lambda hub: _recompute(cluster, hub, history, sample), cluster.hubs))
 
 
-def _watch(cluster: Cluster, hub: str, history: History, wait: Callable[[], bool]) -> None:
+def _watch(cluster: Cluster, hub: str, history: History, stopping: threading.Event) -> None:
     with client_of(cluster, hub) as client:
-        while not wait():
+        while not stopping.wait(_LOOK_EVERY_S):
             with suppress(OSError, Refusal, Unreachable):
                 status = cluster.status(hub)
                 if epoch := status.epoch:
