@@ -241,6 +241,7 @@ def test_the_catalogues_names_settle_how_a_list_is_read(page):
     for pasted in (
         "{}\r\n\n {} \n{}\n{}",
         "{}; {};{};{}",
+        "{}; {};{}\t{}",
         "{}\t{}\n{}\t{}",
         "1) {}\n2) {}\n(3) {}\n4: {}",
         "- {}\n• {}\n* {}\n{}",
@@ -251,6 +252,30 @@ def test_the_catalogues_names_settle_how_a_list_is_read(page):
         assert listed(page) == whole, pasted
         expect(page.locator("#read-title")).to_contain_text("Read as 4 conditions")
         expect(page.locator("#unknown")).to_be_hidden()
+
+
+@pytest.mark.parametrize(
+    "layout",
+    [
+        "{}, {}, {}, and {}.",
+        "{},{},{},{}",
+        "1. {} 2. {} 3. {} 4. {}",
+        "1. {}. 2. {}. 3. {}. 4. {}.",
+        "- {}\n• {}\n* {}\nd) {}",
+        "1\tE11\t{}\n2\t{}\n3\t{}\n4\t{}\nt2dm",
+        "{} / {} / {} / {}",
+        "{}/{}/{}/{}",
+        "{} (E11)\n{} or {}\n?{}",
+        "250.00, 486, {}\n{}, 18, 21\n100\t{}\n{}",
+    ],
+)
+def test_a_name_in_a_doubtful_layout_is_read_or_else_shown_in_a_notice(page, layout):
+    whole = [DIABETES, REVERSAL, COLI, MOUTH]
+    paste(page, layout.format(*whole))
+    is_asked = page.locator("#choices .notice").count() and not listed(page)
+    noticed = page.locator("#read td" if is_asked else "#unknown li").all_text_contents()
+    read = {each.removesuffix(" (E11)") for each in listed(page)}
+    assert all(name in read or any(name in each for each in noticed) for name in whole)
 
 
 def test_only_the_unknown_conditions_of_a_table_are_named(page):

@@ -77,6 +77,16 @@ def test_names_are_read_whole_under_any_bullet_or_count(page):
 
 def test_no_name_is_cut_or_loses_its_sign_unless_the_clinician_is_asked(page):
     marks = ["", *(f"{each} " for each in "●→✓>"), "[ ] ", "- [x] ", "{}. ", "ii) ", "B) "]
+    marks += [
+        *(f"{each} " for each in "➢☐■-*"),
+        "\uf0b7\t",
+        "o\t",
+        "{}.\t",
+        "{})",
+        "({}) ",
+        "[{}] ",
+        "{}\t",
+    ]
     plain = [each for each in NAMES if "," not in each]
     lists = {
         "\n".join(mark.format(at) + e for at, e in enumerate(whole, 1)): whole
@@ -85,6 +95,11 @@ def test_no_name_is_cut_or_loses_its_sign_unless_the_clinician_is_asked(page):
     }
     signed = [[f"{sign} sodium", f"{sign} urea"] for sign in "↑↓▲▼+−±"]
     for whole in (*signed, ["#NOF", "gout"], ["(L) hip", "(R) hip"], ["trisomy 13, 18 or 21"]):
+        lists["\n".join(whole)] = whole
+    for whole in (
+        ["J45.9, asthma"],
+        [*(f"{e} sodium" for e in "↑↓▲▼+−±"), "#NOF", "(L) hip", "(R) hip"],
+    ):
         lists["\n".join(whole)] = whole
     results = page.evaluate(READ_EACH, [(each, []) for each in lists])
     pairs = zip(lists.items(), results, strict=True)
@@ -100,7 +115,15 @@ def test_a_long_run_of_marks_does_not_hang_the_page(page):
 
 
 TABLE = "J45.9\tasthma\tlungs\nM10\tgout, acute\tjoints"
-START = "at the start"
+CRLF_TABLE = "1\tOMIM:600807\tasthma\tlungs\r\n2\t\tgout, acute\tjoints\r\n"
+BRACKETED = ["asthma [mild, allergic]", "gout {acute; left}", "flu (A (H1, H3), B)"]
+DEEPER = ["flu (A (H1 [2009, 2010], H3), B)", "gout"]
+QUOTED = 'secondary psoriasis, recurrent psoriasis\n"lupus, drug-induced"\nflu (A, B)'
+PSORIASES, UNCUT = (
+    ["secondary psoriasis", "recurrent psoriasis"],
+    ["lupus, drug-induced", "flu (A, B)"],
+)
+COMMAS, COLUMN, START = "The commas", "The conditions are in", "at the start"
 
 
 @pytest.mark.parametrize(
@@ -115,6 +138,18 @@ START = "at the start"
         ("↑ sodium\n↑ urea", START, "is part of the name", ["↑ sodium", "↑ urea"]),
         ("→ gout\n→ flu", START, "only marks the row", ["gout", "flu"]),
         (TABLE, "The conditions are in", "column 2: asthma", ["asthma", "gout, acute"]),
+        (CRLF_TABLE, COLUMN, "column 3: asthma", ["asthma", "gout, acute"]),
+        (
+            'asthma,195967001\r\n"gout, acute",90560007',
+            COMMAS,
+            "separate columns",
+            ["asthma", "gout, acute"],
+        ),
+        (", ".join(BRACKETED), COMMAS, "separate names", BRACKETED),
+        (", ".join(DEEPER), COMMAS, "separate names", DEEPER),
+        (QUOTED, COMMAS, "separate names", [*PSORIASES, *UNCUT]),
+        (QUOTED, COMMAS, "are part of the names", [", ".join(PSORIASES), *UNCUT]),
+        ("trisomy 13, 18, 21", COMMAS, "are part of the names", ["trisomy 13, 18, 21"]),
     ],
 )
 def test_a_list_with_two_readings_is_asked_only_as_the_clinician_says(
@@ -125,6 +160,49 @@ def test_a_list_with_two_readings_is_asked_only_as_the_clinician_says(
     expect(page.locator("#outcome")).to_contain_text("Your list can be read in more than one way")
     choose(page, label, answer)
     assert asked(page) == listed(page) == candidates
+
+
+@pytest.mark.parametrize(
+    ("pasted", "candidates"),
+    [
+        ("\r\n".join(BRACKETED), BRACKETED),
+        ("J45.9\tasthma\nM10\tgout, acute", ["asthma", "gout, acute"]),
+        ("1\tasthma\r\n2\tgout\r\n", ["asthma", "gout"]),
+        ("•\tasthma\n•\tgout", ["asthma", "gout"]),
+        ("a)\tasthma\nb)\tgout\t", ["asthma", "gout"]),
+        ('"trisomy 13, 18, 21"\nJ45.9', ["trisomy 13, 18, 21", "J45.9"]),
+    ],
+)
+def test_a_list_with_one_reading_is_asked_at_once(page, pasted, candidates):
+    paste(page, pasted)
+    assert asked(page) == candidates
+
+
+@pytest.mark.parametrize(
+    ("pasted", "numbers"),
+    [
+        ("trisomy 13, 18, 21", ["18", "21"]),
+        ("trisomy 13, 21.", ["21."]),
+        ("1,otitis\n2,diabetes, type 2\nmigraine", ["1", "2"]),
+        ("gout\n18, flu", ["18"]),
+    ],
+)
+def test_a_bare_number_among_names_is_settled_before_anything_is_asked(page, pasted, numbers):
+    paste(page, pasted)
+    assert asked(page) is None
+    choose(page, COMMAS, "separate names")
+    expect(names(page, "unknown")).to_have_text(numbers)
+    assert asked(page) is None
+
+
+def test_leaving_one_name_out_changes_no_other(page):
+    quoted = ["5 alpha excess", "1. b", 'a "wet", cold foot']
+    paste(page, '"5 alpha excess"\n"1. b"\n"a ""wet"", cold foot"\n' + "\n".join(NAMES))
+    choose(page, COMMAS, "are part of the names")
+    while page.locator("#choices .notice").count():
+        page.locator("#choices .notice select").first.select_option(label="is part of the name")
+    untick(page, "HIV/AIDS")
+    assert asked(page) == [*quoted, *NAMES[:-1]]
 
 
 def test_an_answer_holds_while_a_list_is_edited_but_not_for_another_list(page):

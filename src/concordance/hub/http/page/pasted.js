@@ -9,7 +9,6 @@ const SIGNS = { "\t": "tabs", "|": "bars", ";；": "semicolons", ",，、": "com
 const BREAKS = "\r\n\v\f\u0085\u2028\u2029";
 const LINE = new RegExp(String.raw`(?:(?<=^|[\t${BREAKS}])"(?:[^"]|"")*"(?=$|[\t${BREAKS}])|[^${BREAKS}])+`, "gu");
 const IN_QUOTES = /^"((?:[^"]|"")*)"$/;
-const BRACKETED = String.raw`[(\[{](?:[^()\[\]{}\t]|[(\[{][^()\[\]{}\t]*[)\]}])*[)\]}]`;
 const MARK = String.raw`[^\p{L}\p{N}\s]`;
 // A number or a letter with its marks, or marks alone, before the rest of a cell.
 const START = new RegExp(
@@ -73,13 +72,26 @@ export function readTable(pasted, chosen, catalogue) {
 }
 
 function piecesOf(line, signs) {
-  const piece = new RegExp(String.raw` *"(?:[^"]|"")*" *(?=$|[${signs}])|(?:${BRACKETED}|[^${signs}])*`, "yu");
-  const pieces = [];
-  for (let at = 0; at <= line.length; at = piece.lastIndex + 1) {
-    piece.lastIndex = at;
-    pieces.push(piece.exec(line)[0]);
+  const quoted = new RegExp(String.raw` *"(?:[^"]|"")*" *(?=$|[${signs}])`, "yu");
+  const [pieces, closers] = [[], closersIn(line)];
+  for (let start = 0, end; start <= line.length; start = end + 1) {
+    quoted.lastIndex = start;
+    end = quoted.test(line) ? quoted.lastIndex : start;
+    while (end < line.length && !signs.includes(line[end])) end = (closers.get(end) ?? end) + 1;
+    pieces.push(line.slice(start, end));
   }
   return pieces;
+}
+
+// By the place of each bracket that is closed before a tab, the place where it is.
+function closersIn(line) {
+  const [closers, open] = [new Map(), []];
+  for (const { 0: sign, index } of line.matchAll(/[()[\]{}\t]/g)) {
+    if (sign === "\t") open.length = 0;
+    else if ("([{".includes(sign)) open.push(index);
+    else if (open.length) closers.set(open.pop(), index);
+  }
+  return closers;
 }
 
 function unquoted(cell) {
