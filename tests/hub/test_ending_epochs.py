@@ -4,6 +4,7 @@ import asyncio
 from functools import cache
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from concordance.epoch.record import Bridged, Calibration, ScoredQuestion
@@ -12,7 +13,10 @@ from concordance.hub.answering.bridging import widened
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.refusal import HubRefusal
 from concordance.lab.first_epoch import first_epoch
+from concordance.reading.questions import READER
 from concordance.wire.api import BridgedInput
+from concordance.wire.catalogue import Catalogue, Condition
+from concordance.wire.cohorts import Cohort
 from tests.hub.test_answering import make_epoch, scenario
 from tests.hub.test_cut_off import CANDIDATES, question
 from tests.replies import giving
@@ -67,12 +71,39 @@ def test_what_only_the_earlier_rule_keeps_comes_last_as_a_precaution():
     assert added
 
 
-def test_an_earlier_rule_that_lacks_more_than_its_budget_rules_nothing_out():
+def lacking(count, cohorts):
+    """A bridge from 10 nodes that mostly agree, whose earlier rule lacks so many of them."""
+    dice, catalogue = (
+        np.random.default_rng(0),
+        Catalogue([Condition(e, stratum="rare") for e in CANDIDATES]),
+    )
+    cases = [question(dice, 10, 10)[0] for _ in range(1_020)]
+    cases = [ScoredQuestion(replace(e.asked, candidates=()), e.replies) for e in cases]
+    stored = Calibration(tuple(cases[20:]), catalogue=catalogue)
+    old, new = (first_epoch(stored, 2, 0.1, cohorts) for _ in range(2))
+    first = PreparedEpoch(old, stored, EpochRule(old, stored))
+    bridged = Bridged(old.number, b"", tuple(first.panel.names[:count]))
+    record = replace(new, number=2, bridged=(bridged,))
+    return first, PreparedEpoch(record, stored, first.rule, earlier=[first]), cases[:20]
+
+
+@pytest.mark.parametrize("count", [3, 4, 10])
+def test_p7_an_earlier_rule_that_lacks_more_than_its_budget_adds_only_what_whole_votes_do(count):
+    first, bridge, cases = lacking(count, (Cohort("text", 1, None, 0, 1_000, 1, READER),))
+    whole, sizes = giving([1024] * COUNT), []
+    for case in cases:
+        voting = dict(first.rule.decide((*[whole] * count, *case.replies[count:]), COUNT))
+        assert dict(served(bridge, case.replies).kept).keys() == voting.keys()
+        sizes.append(len(voting))
+    assert (min(sizes) == COUNT) == (count == 10)
+
+
+def test_it_rules_nothing_out_in_a_bridge_that_a_hub_of_0_7_0_may_have_served():
     (first, bridge, _), [(_, replies), *_] = three_epochs()
     changed = tuple(first.panel.names[-3:])
     record = replace(bridge.record, bridged=(Bridged(first.record.number, b"", changed),))
-    lacking = PreparedEpoch(record, bridge.calibration, bridge.rule, earlier=[first])
-    assert len(served(bridge, replies).kept) < len(served(lacking, replies).kept) == COUNT
+    short = PreparedEpoch(record, bridge.calibration, bridge.rule, earlier=[first])
+    assert len(served(bridge, replies).kept) < len(served(short, replies).kept) == COUNT
 
 
 async def coverage(bench, ask, second=1):

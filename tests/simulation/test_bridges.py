@@ -164,13 +164,17 @@ def test_p6_so_does_one_with_its_own_list_across_a_change_to_or_from_a_catalogue
     assert_is_the_union(during, before, after)
 
 
-def test_p6_a_rule_that_has_lost_too_many_scorers_keeps_everything(consortium):
+def test_p7_a_rule_that_has_lost_over_its_budget_of_scorers_gives_them_whole_votes(consortium):
     cluster, before = consortium.cluster, sets(consortium)
     for name in (changed := consortium.nodes[:3]):
         cluster.configure(name, min_patients=2)
     cluster.restart(*changed)
     recalibrate(consortium, cap=0.1)
-    assert {len(each) for each in sets(consortium)} == {len(consortium.history.catalogue)}
+    assert all(old <= now for old, now in zip(before, sets(consortium), strict=True))
+    answer = consortium.ask(trace=True)
+    [earlier] = answer.trace.bridged.values()
+    assert not earlier.levels.keys() & {*changed}
+    assert_is_explained(consortium, answer, Catalogue(consortium.history.catalogue))
     wait_for_its_end(consortium)
     assert any(old - new for old, new in zip(before, sets(consortium), strict=True))
 

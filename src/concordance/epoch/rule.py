@@ -244,13 +244,25 @@ class CohortRule:
         """The set alone. With a guide, it is only what the replies would add to any advice."""
         return self.decision(replies, candidates, Advice([]) if self.guided else None).kept
 
-    def decision(self, replies: Replies, candidates: int, advice: Advice | None = None) -> Decision:
-        """In an open epoch, `candidates` is the size of the catalogue."""
+    def decision(
+        self,
+        replies: Replies,
+        candidates: int,
+        advice: Advice | None = None,
+        *,
+        past_budget: bool = False,
+    ) -> Decision:
+        """In an open epoch, `candidates` is the size of the catalogue.
+
+        It raises `OverBudget` if too many are missing, unless it may go `past_budget`.
+        """
         if advice and self.guided and not self._record.floor:
             verdict = self._guided_verdict(self.guided, replies, candidates, advice)
             return self.guided.ordered(self._ranked(verdict, exact=True), advice)
         table, *others = self._judges
-        verdict = table.verdict(replies, candidates, on_all_named=bool(others))
+        verdict = table.verdict(
+            replies, candidates, on_all_named=bool(others), past_budget=past_budget
+        )
         for floors in others:
             verdict = verdict.joined(floors.verdict(replies, candidates, on_all_named=True))
         if advice and advice.kept:
@@ -306,7 +318,12 @@ class CohortRule:
         }
 
     def not_excluded(
-        self, replies: Replies, kept: Kept, advice: Advice | None = None
+        self,
+        replies: Replies,
+        kept: Kept,
+        advice: Advice | None = None,
+        *,
+        past_budget: bool = False,
     ) -> list[tuple[int, bool]]:
         """The strata's conditions that are not `kept`, but that their own floors can't rule out.
 
@@ -321,8 +338,8 @@ class CohortRule:
             elif floors is None:
                 places += self._whole_strata[name]
             else:
-                decided, _ = floors.verdict(replies, self._conditions).ranked(0)
-                places.extend(stratum.intersection(place for place, _ in decided))
+                verdict = floors.verdict(replies, self._conditions, past_budget=past_budget)
+                places.extend(stratum.intersection(place for place, _ in verdict.ranked(0)[0]))
         if not places:
             return []
         return unexcluded(tuple(replies), *self._backing, self._conditions, places.tobytes(), kept)

@@ -85,14 +85,23 @@ class Rule:
         self.exact = self._cutoffs.exact  # whether every set is
         self.checksum = self._cutoffs.checksum
 
-    def judge(self, votes: Votes, missing: Collection[int] = ()) -> tuple[Mask, Mask]:
+    def judge(
+        self, votes: Votes, missing: Collection[int] = (), *, past_budget: bool = False
+    ) -> tuple[Mask, Mask]:
         """Which candidates are kept, and which of those the plain rule keeps too."""
-        return self.judge_counted(*self._counted(votes, missing))
+        return self.judge_counted(*self._counted(votes, missing), past_budget)
 
-    def judge_counted(self, cast: Votes, gone: Collection[int]) -> tuple[Mask, Mask]:
-        """The same, from only the `unmuted` rows. Those that are `gone` have their whole votes."""
-        check_missing(len(gone), self.budget)
+    def judge_counted(
+        self, cast: Votes, gone: Collection[int], past_budget: bool = False
+    ) -> tuple[Mask, Mask]:
+        """The same, from only the `unmuted` rows. Those that are `gone` have their whole votes.
+
+        More than the budget may be gone only with `past_budget`. There is then no plain rule.
+        """
         kept = self._cutoffs.keep(cast)
+        if past_budget and len(gone) > self.budget:
+            return kept, np.zeros_like(kept)
+        check_missing(len(gone), self.budget)
         return kept, kept & self._cutoffs.keep(cast, gone) if gone else kept
 
     def margins(self, votes: Votes, missing: Collection[int] = ()) -> list[Margin]:

@@ -48,9 +48,16 @@ class Judge:
         """The votes for levels that have a row for each member."""
         return votes(levels, self._ramp, self._steps)
 
-    def verdict(self, replies: Replies, candidates: int, *, on_all_named: bool = False) -> Verdict:
+    def verdict(
+        self,
+        replies: Replies,
+        candidates: int,
+        *,
+        on_all_named: bool = False,
+        past_budget: bool = False,
+    ) -> Verdict:
         """Unless it is `on_all_named`, a candidate under the smallest cutoff gets no column."""
         least = 0 if on_all_named else self.rule.smallest_cutoff
         places, levels, packed, gone = _tally.tally(tuple(replies), *self._terms, candidates, least)
         cast = np.frombuffer(packed, np.uint16).reshape(-1, len(places) // 2)
-        return Verdict(places, levels, *self.rule.judge_counted(cast, gone))
+        return Verdict(places, levels, *self.rule.judge_counted(cast, gone, past_budget))

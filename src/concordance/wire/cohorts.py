@@ -66,6 +66,11 @@ class Cohort(Struct, frozen=True, omit_defaults=True):
         return f"{self.shortest} to {self.longest} {self.unit}"
 
 
+def are_scored(cohorts: Sequence[Cohort]) -> bool:
+    """Whether an epoch's count scored words. No hub of release 0.7.0 answers in such an epoch."""
+    return any(each.reader is not None for each in cohorts)
+
+
 def place_of(question: Shape, cohorts: Sequence[Cohort]) -> int | None:
     """That of the question's cohort, if it has any. Of several, that of the shortest lists."""
     taking = (at for at, each in enumerate(cohorts) if each.takes(question))

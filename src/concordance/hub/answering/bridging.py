@@ -24,6 +24,7 @@ from concordance.merge.verdict import Verdict
 from concordance.merge.votes import Replies, gather
 from concordance.reading.identifiers import identifiers_in
 from concordance.wire.api import BridgedInput
+from concordance.wire.cohorts import are_scored
 
 _LEAST_GRACE_S = 0.005
 
@@ -118,10 +119,15 @@ def widened(
             earlier.replies(replies, given.replies),
             list_of(earlier, given, listed),
         )
+        # Whole votes are sound however many are missing. But where a hub of 0.7.0 may have
+        # answered, every replica must give and explain the set that it did.
+        goes_on = earlier.counts_anyone and are_scored(epoch.record.cohorts)
         try:
             choices = earlier.epoch.panel.choices(its_list)
-            its_set = rule.decision(its_replies, choices, given.advice).kept
-            not_excluded = rule.not_excluded(its_replies, its_set, given.advice)
+            its_set = rule.decision(its_replies, choices, given.advice, past_budget=goes_on).kept
+            not_excluded = rule.not_excluded(
+                its_replies, its_set, given.advice, past_budget=goes_on
+            )
         except OverBudget:  # it can rule nothing out
             kept.update(range(candidates))
         else:

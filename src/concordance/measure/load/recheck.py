@@ -26,6 +26,7 @@ from concordance.wire.api import (
     Trace,
 )
 from concordance.wire.catalogue import Catalogue
+from concordance.wire.cohorts import are_scored
 
 _MOST_EPOCHS = 3  # a table takes seconds to build
 
@@ -75,17 +76,18 @@ class _Epoch:
             (band.longest, [_rule(detail, band)] if band.questions else []) for band in detail.bands
         ]
 
-    def sets(self, trace: Trace) -> tuple[set[str], set[str]]:
+    def sets(self, trace: Trace, past_budget: bool = False) -> tuple[set[str], set[str]]:
         """The texts that it keeps, and those of them that are no precaution."""
         epoch, length = self._detail.of(trace).summary, len(trace.candidates)
         table = self._tables[trace.cohort if self._detail.others else 0]
         rules = [table, *next((e for longest, e in self._bands if length <= longest), [])]
         silent = {name for name in epoch.members if name not in trace.support}
-        if len(silent - _left_out(epoch)) > epoch.budget:  # only in a bridge
+        if len(silent - _left_out(epoch)) > epoch.budget and not past_budget:  # only in a bridge
             return {*trace.candidates, *self.conditions}, set()
         rows = [[*trace.levels.get(name, [UNNAMED] * length), UNNAMED] for name in epoch.members]
         levels, missing = np.array(rows, np.uint8), list(map(epoch.members.index, silent))
-        kept, firm = np.any([e.rule.judge(e.cast(levels), missing) for e in rules], axis=0)
+        judged = [e.rule.judge(e.cast(levels), missing, past_budget=past_budget) for e in rules]
+        kept, firm = np.any(judged, axis=0)
         columns = [
             *({text} for text in trace.candidates),
             {*self.conditions} - {*trace.candidates},
@@ -142,7 +144,7 @@ def _fault(
     if not trace.bridged.keys() <= earlier.keys():
         return "it has the sets of an epoch that its own does not bridge"
     for number, its_trace in trace.bridged.items():
-        its_set = earlier[number].sets(its_trace)[0]
+        its_set = earlier[number].sets(its_trace, past_budget=are_scored(epoch.cohorts))[0]
         if earlier[number].summary.catalogue_digest != epoch.catalogue_digest:
             its_set.intersection_update(own.conditions or trace.candidates)
             its_set.update(each.text for each in answer.answers)
