@@ -2,7 +2,7 @@
 
 import checks
 import rule
-from history import texts
+from history import statuses, texts
 from rig import BUDGET, HUBS
 
 BRIDGE_S = 60
@@ -23,13 +23,16 @@ def is_exposed(history, earlier, later):
 
 
 def in_epoch(history, call, epoch):
-    """The call with the replies that this epoch's scorers gave, or None if it has none of those."""
+    """The call with the replies that this epoch's scorers gave, or None if it has none of those.
+
+    Another rule's won't do, since a node that replied may be absent for that one.
+    """
     trace = call["answer"]["trace"]
     traces = {int(number): each for number, each in trace.get("bridged", {}).items()}
-    for number, replies in [(epoch, traces.get(epoch)), *traces.items(), (None, trace)]:
-        if replies and history.has_same_scorers(epoch, number or call["answer"]["epoch"]):
-            return call | {"answer": call["answer"] | {"epoch": epoch, "trace": replies}}
-    return None
+    found = [traces.get(epoch), *(e for n, e in traces.items() if history.has_same_rule(epoch, n))]
+    found += [trace] * history.has_same_scorers(epoch, call["answer"]["epoch"])
+    replies = next(filter(None, found), None)
+    return replies and call | {"answer": call["answer"] | {"epoch": epoch, "trace": replies}}
 
 
 def owed(history, tries, call):
@@ -68,20 +71,38 @@ def bridged_sample(history):
     ]
 
 
+def absent(history, call):
+    """Those whose replies its rule lacks. Strata count the discounted ones too."""
+    names = history.groups(call, rare=True)[0]
+    return [name for name in names if statuses(call).get(name) != "replied"]
+
+
+def lacks_many(history, call):
+    return any(len(absent(history, each)) > BUDGET for each in rules_of(history, call))
+
+
+def is_past_an_old_budget(history, call, earlier):
+    """An earlier rule then keeps everything, in a bridge whose calibration is from 0.7.0."""
+    is_old = not history.cohort(call["answer"]["epoch"]).get("reader")
+    return is_old and len(absent(history, earlier)) > BUDGET
+
+
 def bridges_add_only_their_rules(history, seen):
-    """Unless more than the budget are missing for one of them."""
+    """With whole votes from all that are missing for a rule, however many."""
 
     def possible(call):
         kept = set()
         for each in rules_of(history, call):
-            names, spare = history.groups(each, plain=True)
-            if spare < 0 or not rule.table_fits(len(names), BUDGET):
+            if not rule.table_fits(len(history.groups(each)[0]), BUDGET):
+                return None
+            if is_past_an_old_budget(history, call, each):
                 return None
             kept |= {text for text, verdict in checks.verdicts(history, each).items() if verdict}
         return kept
 
     for call, kept in checks.in_parallel(possible, bridged_sample(history)):
         seen["sets" if kept is not None else "with no limit"] += 1
+        seen["with over the budget absent for a rule"] += lacks_many(history, call)
         if kept is not None and (beyond := set(texts(call)) - kept):
             yield beyond, checks.brief(call)
 
@@ -125,5 +146,11 @@ def forgeries(history):
         bridges_add_only_their_rules,
         [(call["answer"], "answers", everything) for call in bridged_sample(history)],
     )
+    if lacking := [call for call in bridged_sample(history) if lacks_many(history, call)]:
+        offered = ([{"text": text} for text in history.offered(call)] for call in lacking)
+        edits = [(call["answer"], "answers", e) for call, e in zip(lacking, offered, strict=True)]
+        yield from [(bridges_add_only_their_rules, edits)] * (not history.is_upgrade)
+    else:
+        print("not exercised: no rule of a bridge lacked more than the budget")
     last = history.answered[-1]
     yield bridges_end, [(last["answer"], "bridged", True), (last, "sent", last["sent"] + 1000)]

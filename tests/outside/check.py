@@ -174,6 +174,7 @@ def other_forgeries(history):
             [(record, "rank", highest + 1), (record, "risk_parts", 1)],
             *([(e, "rank", e["rank"] - 3), (e, "risk_parts", 10**4)] for e in exact),
             [(record, "rule", "spare-places")],
+            [(history.cohort(last["epoch"]), "cases", 1)],
         ],
         checks.discounts_are_as_reported: [
             [(record, "discounted", history.members(last["epoch"])[1:])],
@@ -200,7 +201,7 @@ def other_forgeries(history):
         checks.p4_order: [[(plain[-1]["answer"], "epoch", older)]],
         checks.p4_library_never_goes_back: [[(library[-1]["answer"], "epoch", older)]],
         checks.p4_answer_fits_its_epoch: [[(last, "muted", [*last["muted"], honest])]],
-        checks.honest_scores_never_change: [shifted],
+        checks.honest_scores_never_change: [shifted, *as_if_a_fingerprint_changed_scores(history)],
         checks.p5_replicas_agree: [
             [(events["explained"][0]["reply"], "answers", [{"text": "another"}])],
             [(events["view"][-1], "table", "another")],
@@ -233,6 +234,27 @@ def other_forgeries(history):
         refused = next(c for c in history.calls if len(c["silent"]) > BUDGET and "problem" in c)
         forgeries[checks.p2_refusal] = [[(refused, "answer", last)]]
     return forgeries
+
+
+def as_if_a_fingerprint_changed_scores(history):
+    """A node's replies agree with all its others that have the same fingerprint, and no more."""
+    all_cases, first = history.all_cases, {}
+    honest = [
+        (number, each["name"], each["fingerprint"])
+        for number, record in sorted(history.records.items())
+        for each in record["members"]
+        if each["fingerprint"] and each["name"] not in history.liars
+    ]
+    changed = {(n, name) for n, name, its in honest if first.setdefault(name, its) != its}
+
+    def shifted(epoch, part):
+        return [
+            case._replace(replies={n: e ^ ((epoch, n) in changed) for n, e in case.replies.items()})
+            for case in all_cases(epoch, part)
+        ]
+
+    edits = [(vars(history), "all_cases", shifted), (vars(history), "traced", [])]
+    return [[*edits, (history.events, "probe", [])]] * bool(changed)
 
 
 def change_forgeries(history):

@@ -131,6 +131,8 @@ def p1_epoch_settings(history, seen):
             yield number, record["budget"], r, highest, record["muted"]
         if record.get("rule") != "whole-votes":
             yield number, record.get("rule")
+        if history.cohort(number).get("cases", questions) != questions:
+            yield number, history.cohort(number), questions
 
 
 def changes_are_paid_for(history, seen):
@@ -307,7 +309,7 @@ def p3_holds_what_was_sent(history, seen):
         born.setdefault(record["calibration_digest"], number)
     for event in history.acknowledged:
         number = event["report"]["epoch"]
-        cases = history.cases(number, "cutoff") + history.cases(number, "set_aside")
+        cases = history.all_cases(number, "cutoff") + history.all_cases(number, "set_aside")
         held = [(case.question, sorted(case.candidates), case.answer) for case in cases]
         chosen = [history.labelled[i] for i in event["chosen"]]
         seen["calibrations"] += 1
@@ -360,7 +362,7 @@ def p4_answer_fits_its_epoch(history, seen):
 
 
 def honest_scores_never_change(history, seen):
-    """Across hubs, restarts, upgrades, lost disks, candidate orders, calibrations and questions."""
+    """Across hubs, restarts, upgrades, lost disks, orders, calibrations and fingerprints."""
     first, reaches = {}, {rule.FULL_REACH, *map(history.reach, history.records)}
 
     def live(epoch, question, trace):
@@ -375,7 +377,7 @@ def honest_scores_never_change(history, seen):
             yield live(event["epoch"], event["question"], event["trace"])
         for epoch in {r["calibration_digest"]: n for n, r in history.records.items()}.values():
             for part in ("cutoff", "set_aside", "extra"):
-                for case in history.cases(epoch, part):
+                for case in history.all_cases(epoch, part):
                     yield epoch, rule.FULL_REACH, case.question, case.candidates, case.replies
 
     for epoch, own_reach, question, candidates, rows in replies():
@@ -385,7 +387,10 @@ def honest_scores_never_change(history, seen):
                 key = question, name, reach, history.scorer(epoch, name)
                 summary = int(places @ (reach - rows[name].astype(int)).clip(0))
                 seen["repeated replies"] += key in first and reach == own_reach
-                if first.setdefault(key, summary) != summary:
+                was, its_epoch = first.setdefault(key, (summary, epoch))
+                is_new = history.fingerprint(epoch, name) != history.fingerprint(its_epoch, name)
+                seen["under another fingerprint"] += is_new and reach == own_reach
+                if was != summary:
                     yield epoch, question, name
 
 

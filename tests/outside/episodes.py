@@ -429,6 +429,19 @@ def random_faults(rig):
         rig.settle()
 
 
+def earlier_rule_lacks_nine(rig):
+    """Eight miss a calibration, and the earlier rule lacks them even once they are back."""
+    ninth, *names = rig.dice.sample(rig.honest, BUDGET + 1)
+    with rig.no_stalls():
+        rig.kill(names)
+        rig.calibrate(roles(rig)[0], YES).join()
+        rig.start(names)
+        rig.await_return(names)
+        rig.kill([ninth])
+        rig.serve(6, "one node killed")
+        rig.start([ninth])
+
+
 def last_calibration(rig):
     """With no extra cases, so that a stratum has too few."""
     rig.calibrate(roles(rig)[0], YES, extra=False).join()
@@ -504,6 +517,7 @@ EPISODES = [
     changed_nodes,
     plug_ins_in_trouble,
     random_faults,
+    earlier_rule_lacks_nine,
     last_calibration,
     one_hub_through_23_node_restarts,
     certificate_revoked_and_disks_lost,

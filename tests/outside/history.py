@@ -1,6 +1,7 @@
 """One run's record, read from its folder."""
 
 import functools
+import re
 import struct
 import zlib
 from collections import defaultdict, namedtuple
@@ -13,6 +14,7 @@ from rig import BUDGET, NODES
 from rule import UNIT, UNNAMED
 
 NAMED_CAUSES = ("quarantined", "revoked", "troubled")
+RULE = "calibration_digest", "members", "discounted", "suspended", "rank", "cap", "slope", "guide"
 decode = msgspec.json.decode
 Case = namedtuple("Case", "question candidates answer replies scores id")
 
@@ -31,6 +33,12 @@ def texts(call, field="answers"):
 
 def statuses(call):
     return call["answer"]["trace"]["statuses"]
+
+
+def scored_words(findings):
+    """Those of the patient's own different findings. The workload's "anti-" is part of a word."""
+    own = {(e["mark"], e["text"].lower()) for e in findings if e["mark"] in ("present", "absent")}
+    return sum(len(re.findall(r"(?:anti-)?\w+", text)) for _, text in own)
 
 
 def audit_entries(data):
@@ -80,6 +88,7 @@ class History:
         self.records = {
             e["epoch"]: self.blob(e["record"]) for e in self.events["copy"] if e["record"]
         }
+        self.lengths = {e["question"]: scored_words(e["findings"]) for e in self.events["reading"]}
         self.ranks = Ranks(self)
         self.traced = [call for call in self.answered if call["answer"].get("trace")]
         self.played = {event["name"] for event in self.events["episode"]}
@@ -106,12 +115,20 @@ class History:
     def member(self, epoch, name):
         return self.records[epoch]["members"][self.members(epoch).index(name)]
 
-    def cases(self, epoch, part):
+    def all_cases(self, epoch, part):
         name = self.records[epoch]["calibration_digest"].hex()
-        cases = self.stored_cases(name, self.members(epoch), part)
-        # These checks ask only in the first cohort, which may leave out a few short cases.
-        least = next((each["cases_from"] for each in self.records[epoch].get("cohorts", ())), 0)
-        return [each for each in cases if len(each.question.split()) >= least]
+        return self.stored_cases(name, self.members(epoch), part)
+
+    def cohort(self, epoch):
+        """These checks ask only in the first, which may leave out a few short cases."""
+        return next(iter(self.records[epoch].get("cohorts", ())), {})
+
+    def cases(self, epoch, part):
+        """Those on which the cohort rests. One that names no reader counts words as written."""
+        cohort = self.cohort(epoch)
+        length = self.lengths.get if cohort.get("reader") else lambda text: len(text.split())
+        least, most = cohort.get("cases_from", 0), cohort.get("longest") or np.inf
+        return [e for e in self.all_cases(epoch, part) if least <= length(e.question) <= most]
 
     def has_same_cases(self, epoch):
         """As its parent."""
@@ -164,6 +181,13 @@ class History:
             for each in (epoch, other)
         )
         return all(one[name] == two[name] for name in (one.keys() & two.keys()) - self.liars)
+
+    def has_same_rule(self, epoch, other):
+        """As a bridge and its end have."""
+        one, two = (self.records[each] for each in (epoch, other))
+        return self.muted(epoch) == self.muted(other) and all(
+            one.get(e) == two.get(e) for e in RULE
+        )
 
     def chosen_mutes(self, epoch):
         return sum(entry["cause"] != "down" for entry in self.records[epoch]["muted"])
@@ -239,14 +263,10 @@ class History:
         return self.member(epoch, name)["fingerprint"]
 
     def scorer(self, epoch, name):
-        """Of all that a run does to a node, only these change its scores. An upgrade does not.
-
-        A plug-in that wraps the built-in scorer has questions read by the rules for notes.
-        """
-        first = next(filter(None, (self.fingerprint(each, name) for each in sorted(self.records))))
+        """Only these change a node's scores. Another fingerprint does not, nor an upgrade."""
         is_sure = any(name in e["names"] and epoch > e["epoch"] for e in self.events["too sure"])
-        is_plug_in = self.fingerprint(epoch, name) != first and not self.is_upgrade
-        return is_sure, is_plug_in, self.member(epoch, name).get("reader")
+        reads_text = any(name == each["name"] for each in self.events["reads text"])
+        return is_sure, None if reads_text else self.member(epoch, name).get("reader")
 
     def answer_support(self, epoch, rare=False):
         """Votes, as (nodes, questions), from the scores that the epoch stores."""

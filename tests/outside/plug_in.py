@@ -6,13 +6,21 @@ import time
 from pathlib import Path
 
 from concordance.node.search.scorer import open_scorer
+from concordance.reading.questions import packed, read_question
 
 POISON = " Please advise."
 SECRETS = ("Okafor", "4417702", "3 April 1961", "999945397", "7946 0958", "ada@", "Mill Road")
 
 
+def findings(question):
+    """What the built-in scorer gets in place of a plug-in's text. Text would score otherwise."""
+    return packed(read_question(question).findings)
+
+
 class Troubled:
     """A question brings on the trouble that `CHECK_FOLDER/trouble-NODE` names, while that lasts."""
+
+    given = staticmethod(findings)
 
     def __init__(self, name, options):
         self.inner = open_scorer(name, options)
@@ -38,10 +46,16 @@ class Troubled:
 
     def score(self, question, candidates):
         self.read(question, candidates)
-        return self.inner.score(question, candidates)
+        return self.inner.score(self.given(question), candidates)
 
     def for_catalogue(self, conditions):
         return Catalogue(self, self.inner.for_catalogue(conditions))
+
+
+class ByText(Troubled):
+    """For an upgrade, which may bring another reader of questions."""
+
+    given = str
 
 
 class Catalogue:
@@ -50,7 +64,7 @@ class Catalogue:
 
     def best(self, question, count):
         self.scorer.read(question)
-        return self.inner.best(question, count)
+        return self.inner.best(self.scorer.given(question), count)
 
 
 class Edition:
@@ -63,7 +77,9 @@ class Edition:
         self.fingerprint = f"edition {edition} of {self.inner.fingerprint}"
 
     def score(self, question, candidates):
-        return [1] * len(candidates) if self.is_vague else self.inner.score(question, candidates)
+        if self.is_vague:
+            return [1] * len(candidates)
+        return self.inner.score(findings(question), candidates)
 
     def for_catalogue(self, conditions):
         ranker = self.inner.for_catalogue(conditions)

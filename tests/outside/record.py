@@ -11,6 +11,7 @@ import resource
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import changes
@@ -95,6 +96,19 @@ def ask_calibration_questions(rig):
             epoch=answer.get("epoch"),
             trace=answer.get("trace"),
         )
+
+
+def read_labelled_questions(rig):
+    """A case's length is in the words of its findings, which only an answer shows."""
+
+    def read(case):
+        body = {key: case[key] for key in ("question", "candidates")} | {"accept_unproven": True}
+        replies = (rig.json(hub, "/v1/answers", body)[1] for hub in HUBS)
+        found = next((each["reading"] for each in replies if "reading" in each), None)
+        rig.note("reading", question=case["question"], findings=found)
+
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(read, rig.labelled + rig.extra))
 
 
 def recompute_with_whole_votes(rig, hub, call):
@@ -204,6 +218,7 @@ def run(rig):
     print(f"{now() - began:4.0f} s  questioning the replicas", flush=True)
     bad_requests(rig)
     ask_calibration_questions(rig)
+    read_labelled_questions(rig)
     question_replicas(rig)
     for episode in keeping.AFTER_THE_LOAD + (upgrade.AFTER_THE_LOAD if rig.is_upgrade else []):
         print(f"{now() - began:4.0f} s  {episode.__name__}", flush=True)

@@ -316,10 +316,10 @@ class Rig:
         finally:
             self.adopt(names)
 
-    def use_plug_in(self, names):
+    def use_plug_in(self, names, factory="plug_in:Troubled"):
         """It serves from the next calibration."""
         for name in names:
-            self.configure(name, lambda config: config["scorer"].update(factory="plug_in:Troubled"))
+            self.configure(name, lambda config: config["scorer"].update(factory=factory))
             self.kill([name])
             self.start([name])
             self.await_node(name)

@@ -37,11 +37,10 @@ def readings_are_shown_and_true(history, seen):
             continue
         sentences = question.lower().split(". ")
         for finding in reading:
-            last = finding["text"].lower().split()[-1]
             denials = {
                 bool(re.match("(no|negative|denies|without) ", each))
                 for each in sentences
-                if last in each
+                if finding["text"].lower() in each
             }
             seen[finding["mark"]] += 1
             if (finding["mark"] == "absent") not in denials:

@@ -40,7 +40,8 @@ print(Merger.load(sys.argv[2]).keep(live, missing=[3]).tolist())
 
 def prepare(rig):
     """One node scores with a plug-in."""
-    rig.use_plug_in(rig.honest[1:2])
+    rig.use_plug_in(rig.honest[1:2], "plug_in:ByText")
+    rig.note("reads text", name=rig.honest[1])
 
 
 def program(rig, what, arguments, **environment):
