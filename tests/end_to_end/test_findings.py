@@ -46,7 +46,8 @@ def test_cases_of_findings_prove_sets_and_the_nodes_score_just_the_reading(make_
         def ask(findings):
             return client.ask("ignored", case.candidates, findings=findings, trace=True)
 
-        as_data, denied = ask(findings), ask([Finding(e.text, "absent") for e in findings])
+        first, symptom, *rest = findings
+        as_data, denied = ask(findings), ask([first, Finding(symptom.text, "absent"), *rest])
         assert client.confirm(as_data.answer_id, "ignored", case.answer, findings=findings).covered
         with pytest.raises(InvalidRequest):
             client.confirm(denied.answer_id, "ignored", case.answer, findings=findings)

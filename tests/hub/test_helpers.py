@@ -64,9 +64,10 @@ async def running(most=1):
             await task
 
 
-async def is_helped(helpers, epoch):
-    """Only a helper reads a question as it examines it."""
-    return (await helpers.do(epoch, Examining(TEXT, None, False), True)).read is not None
+async def is_helped(helpers, epoch, is_small=True):
+    """A helper's reading comes as a copy, and the hub's own from its cache."""
+    examined = await helpers.do(epoch, Examining(TEXT, None, False), is_small)
+    return examined.read is not epoch.panel.reading_of(examined.reworded)
 
 
 async def until_helped(helpers, epoch):
@@ -95,7 +96,7 @@ def test_a_helper_gives_the_same_bytes_in_each_epoch_and_the_same_refusals(patie
             assert list(read.findings) == epochs[0].panel.reading_of(TEXT).findings
             with pytest.raises(HubRefusal, match="a name"):
                 await helpers.do(epochs[0], Examining("Mr. John Smith has gout", None, False), True)
-            assert (await helpers.do(epochs[0], Examining(TEXT, None, False), False)).read is None
+            assert not await is_helped(helpers, epochs[0], is_small=False)
 
     asyncio.run(main())
 

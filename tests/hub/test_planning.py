@@ -36,6 +36,7 @@ def then(epoch, sampled=SAMPLED, sample=None, promotes=False, **terms):
     links.pins.removed_cases = Mock(stamps=(), among=lambda *_: (), new_stamp=lambda us: us)
     store, epochs = AsyncMock(), Mock(service="default", others=AsyncMock(return_value=[]))
     store.sample.between = lambda since, end, _: [e for e in sampled if since <= e.time_ms < end]
+    store.sample.answers = lambda service: []
     store.sample, store.every_draw.return_value = sample or store.sample, sampled
     epochs.tables.compute = AsyncMock(side_effect=lambda work, *parts: work(*parts))
     config, orders = Mock(alpha=0.05, budget=1, deadline_ms=500), Mock(roster=lambda _: [*"abcde"])

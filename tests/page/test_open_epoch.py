@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from concordance import Client
+from concordance.client.errors import NotProven
 from concordance.files.catalogue import read_catalogue
 from concordance.wire.api import STATUSES, Finding, TokenRequest
 from concordance.wire.catalogue import Condition
@@ -207,8 +208,11 @@ def test_reasons_come_on_request_and_a_refusal_of_them_leaves_the_set(page, clie
     assert expected
 
 
-def test_a_recipe_for_bread_gets_a_notice_beside_the_hubs_whole_set(page, client):
+def test_a_recipe_for_bread_gets_a_notice_beside_the_hubs_whole_set(page, client, case):
     recipe = "Knead flour, yeast and warm water for ten minutes, and bake until golden."
+    with pytest.raises(NotProven, match="tells too little"):
+        client.ask(recipe)
+    recipe = f"{case[0]} {recipe} Glaze each loaf, sprinkle sesame, and serve warm."
     answer = client.ask(recipe, details=True)
     ask(page, recipe)
     expect(page.locator("#unusual")).to_be_in_viewport()
