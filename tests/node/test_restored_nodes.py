@@ -172,6 +172,27 @@ def test_i3_a_restored_node_draws_and_indexes_nothing_while_no_replica_replies(
     assert "checked when the node next links" in hospital.run("index", offline=True).stderr
 
 
+@pytest.mark.parametrize("replying", [0, 1])
+def test_i3_patients_stay_excluded_after_a_restore_though_no_hub_has_heard_of_their_list(
+    make_cluster, tmp_path, replying
+):
+    hospital = BackedUp(cluster := make_cluster(start=False), tmp_path)
+    first = json.loads(hospital.notes.read_text().splitlines()[0])
+    (ids := tmp_path / "ids.txt").write_text(first["patient"])
+    assert "NOT SAVED" in hospital.run("index", "--exclude-patients", ids).stderr
+    assert (held := hospital.patients()) < hospital.everyone
+    hospital.restore()
+    for hub in cluster.replicas[:replying]:
+        cluster.restart(hub, wait=False)
+        eventually(partial(is_up, cluster, hub))
+    before = snapshots.listed(hospital.data_dir)
+    done = hospital.run("index", check=False, offline=False)
+    assert snapshots.listed(hospital.data_dir) == before
+    assert done.returncode and f"only {replying} of 3 replicas replied" in done.stderr
+    hospital.run("index", "--exclude-patients", ids)
+    assert hospital.patients() == held
+
+
 def has_every_node(cluster):
     with suppress(OSError):
         status = cluster.status("hub-2")
