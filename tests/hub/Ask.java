@@ -7,7 +7,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 
 public class Ask {
     public static void main(String[] arguments) throws Exception {
-        var body = "{\"question\": \"" + "fever ".repeat(16) + "\", \"candidates\": [\"a\", \"b\"]}";
+        var question = "Fever. For 2 days, 3 weeks or 4 months. What is the likely cause?";
+        var body = "{\"question\": \"" + question + "\", \"candidates\": [\"a\", \"b\"]}";
         var request = HttpRequest.newBuilder(URI.create(arguments[0] + "/v1/answers"))
             .header("Authorization", "Bearer " + arguments[1]);
         var stream = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body.getBytes()));

@@ -69,6 +69,8 @@ READINGS = {
     "Platelets 2.5 lakhs/cumm, WBC 65 x10^2/uL": "-abnormal platelets | -abnormal white cell count",
     "Platelets 2.5 crores": "{Platelets 2.5 crores}",
     "CRP 9 mg/L (<5), K 5.0 mmol/L H (3.4-4.8)": "high CRP | high potassium",
+    "K 5.3 (reference range, 3.5 to 5.5)": "-abnormal potassium",
+    "K 5.3 (our lab: 3.5-5.5)": "our lab | 3.5-5.5 | {K 5.3}",
     "Na 121 L, K 4.1 H": "low sodium | {K 4.1 H}",
     "Transferrin sats 45%, Free calcium 1.2": "{Transferrin sats 45%} | {Free calcium 1.2}",
     "Glycated hemoglobin 6.9": "high HbA1c",
@@ -134,4 +136,4 @@ def test_the_reader_is_frozen():
     readings = [(each[:2], packed(each.findings)) for each in map(read_question, texts)]
     digest = hashlib.sha256(msgspec.json.encode([readings, lexicon().cues]))
     digest.update(repr(TESTS).encode())
-    assert (READER, digest.hexdigest()[:16]) == ("findings-2", "5fa2f6cd04dd27f5")
+    assert (READER, digest.hexdigest()[:16]) == ("findings-2", "0d37365b21f78f80")

@@ -75,7 +75,7 @@ _FLAG = (
     r"[(\[](?:HH?|LL?|high|low|normal)[)\]]|(?-i:HH?|LL?)(?![\w/+]|\.\w)|[↑↓]+"
     r"|(?:high|low|normal|raised|elevated)(?= ?(?:[,;.|()\n\t]|$))"
 )
-_REFERENCE = r"(?:ref(?:erence)?|normal|nr|nl|range|rr|n)(?: range)?[ .:]{0,3}"
+_REFERENCE = r"(?:ref(?:erence)?|normal|nr|nl|range|rr|n)(?: range)?[ .:,]{0,3}"
 _RESULT = re.compile(
     rf"(?i)(?P<number>{NUMBER}(?:(?<=\b0),\d{{3}})?)(?: ?/ ?(?P<lower>\d{{2,3}})(?![\d/]))?+"
     rf"(?:{_GAP}(?P<flag>{_FLAG}))?+(?:{_GAP}(?P<unit>{_UNIT})(?![\w/+^]|-\w))?+"
@@ -104,6 +104,10 @@ _ANOTHER = re.compile(
 _A_LATER_ONE = re.compile(
     rf"(?i)[^.\n]{{1,40}}?\b(?:now|today|repeat|(?:{_MOVES}) to)(?: is| was| it is)? {NUMBER}"
     rf"(?!{A_DOSE_OR_TIME}|/(?:7|12|52)\b)"
+)
+_ANOTHER_RANGE = re.compile(
+    rf"(?i)(?: ?[(\[]|[,;] (?:ref|normal|range|upper|lower|uln))[^()\[\]\n]{{0,40}}?"
+    rf"(?:\d ?(?:[-–]|to) ?\d|(?:[<>≤≥]=?|up to|under|below|above|limit|uln) ?[:=]? ?\d)"
 )
 _NOW = re.compile(r"(?i) (?:now|today|this morning|on repeat)\b")
 _BEFORE = re.compile(rf"(?i)(?: (?:{_WHEN}))?\)?")
@@ -252,6 +256,7 @@ def _result(
         return None
     newest, end, is_whole = _series(text, result, following)
     end += "(" in link and text.startswith(")", end)
+    is_whole &= not (TESTS[name].is_of_blood and _ANOTHER_RANGE.match(text, end, following))
     is_whole &= not (
         lead["kind"] or _A_CHANGE.search(link) or ("from" in link and newest is result)
     )
