@@ -33,6 +33,10 @@ READINGS = {
     "Fever, no cough, headache": "Fever | -cough | {headache}",
     "No fever, headache, no rash": "-fever | -rash | {headache}",
     "Tics. No fits, squint, high palate, gout": "Tics | -fits | -squint | -high palate | -gout",
+    "Denies fever; cough": "-fever | {cough}",
+    "It is not true that she has fever": "-true | {she has fever}",
+    "Fever is not absent": "{Fever is, not absent}",
+    "Fever? Not really": "{Fever: Not really}",
     "Cough, (no fever), rash": "Cough | -fever | rash",
     "No history: fever": "-medical history | {fever}",
     "no significant PMH positive for fever": "{no significant PMH positive for fever}",
@@ -83,6 +87,7 @@ READINGS = {
     "base excess: -8": "base excess | -8",
     # Ages
     "4 month old p/w cough, HR 140": "4 month old | cough | -abnormal heart rate",
+    "1y3m, HR 130": "1y3m | -abnormal heart rate",
     "4mo, RR 40": "4mo | -abnormal respiratory rate",
     "6 mo cough, HR 140": "6 mo cough | {HR 140}",
     "Woman, gestational age 32 weeks, HR 135": "Woman | gestational age 32 weeks | high heart rate",
@@ -136,4 +141,4 @@ def test_the_reader_is_frozen():
     readings = [(each[:2], packed(each.findings)) for each in map(read_question, texts)]
     digest = hashlib.sha256(msgspec.json.encode([readings, lexicon().cues]))
     digest.update(repr(TESTS).encode())
-    assert (READER, digest.hexdigest()[:16]) == ("findings-2", "0d37365b21f78f80")
+    assert (READER, digest.hexdigest()[:16]) == ("findings-2", "718dac2bf88d0b08")

@@ -71,7 +71,8 @@ def with_answers(joints: list[int], pieces: list[Piece]) -> tuple[list[int], lis
         elif joint == COMMA | DASH:  # a minus, or a bullet
             piece = Piece(piece.name, says | is_.DOUBT, f"- {piece.written}")
         elif after & QUERY and joint & _ENDS and len(pieces) > 1 and _is_a_guess(piece):
-            piece = _with(piece, is_.IS_SOUGHT)
+            may_be_answered = pieces[at + 1 :: len(pieces)] and _may_answer(pieces[at + 1])
+            piece = _with(piece, is_.DOUBT if may_be_answered else is_.IS_SOUGHT)
         new_joints.append(joint)
         new.append(piece)
         if says & _SHARED and not says & (is_.LEADS | is_.VERB_FIRST | is_.VALUE):
@@ -86,6 +87,12 @@ def _with(piece: Piece, more: int) -> Piece:
 def _is_some_history(piece: Piece) -> bool:
     is_plain = not piece.says & (is_.STANCE | is_.RELATIVE | is_.VALUE)
     return is_plain and piece.written.lower().endswith(("history", " hx"))
+
+
+def _may_answer(piece: Piece) -> bool:
+    """As in "Cough? A bit"."""
+    is_short = piece.name.count(" ") < _LONGEST_GUESS
+    return is_short and bool(piece.says & (is_.ASSERTS | is_.LATELY))
 
 
 def _is_a_guess(piece: Piece) -> bool:
@@ -122,7 +129,9 @@ def _answer(piece: Piece, joint: int, after: int, label: Piece) -> int:
         return 0  # it opens its sentence
     is_of_another_time = says & (is_.LATELY | is_.THEN) or joint & (BUT | AND | STOP)
     if says & is_.NOT or (answer & is_.IS_ABSENT and is_of_another_time and not says & is_.ALL):
-        return is_.DOUBT if joint & ~OR else 0  # "pain yesterday, none today"
+        return (
+            is_.DOUBT if joint & ~OR or says & is_.IS_ABSENT else 0
+        )  # "pain yesterday, none today"
     return answer and answer | says & is_.ALL
 
 

@@ -110,9 +110,9 @@ _CUES = {
         {_NOT} believe|think|feel |that he|she|it|this|there|the_patient has|is|is_having""",
     Cue(NO, IS_ABSENT): "no|nil|none|zero",
     Cue(NO): "without|w/o|w/out, absence of",
-    Cue(
-        NOT
-    ): f"{_NOT} |known_to_be, no longer, rather than, instead of, as opposed to, inconsistent with",
+    Cue(NOT): f"""
+        {_NOT} |known_to_be, no longer, rather than, instead of, as opposed to, inconsistent with,
+        not really|anymore, not at all, not any more""",
     Cue(MINUS, IS_ABSENT): "negative|neg|-ve|⊖",
     # Unlike reflexes or speech, a symptom is no finding by being absent.
     Cue(MINUS, is_first_word=True): f"absent {_SYMPTOM}|chest_pain",
@@ -136,7 +136,7 @@ _CUES = {
         evaluation|eval|workup|work-up|work_up|worked_up|investigated|investigation for,
         prophylaxis|vaccine|vaccination|vaccinated|immunized|immunised for|against, prevention of,
         cannot|can't|can_not|could_not|unable_to|does_not|do_not exclude|rule_out,
-        consider|considering, at risk of|for""",
+        consider|considering, at risk of|for, fear|afraid|scared of""",
     Cue(GUESSES, IS_SOUGHT): "?|suspected|possible|query|queried|considered",
     Cue(GUESSES): """
         possibly|perhaps|maybe|questionable|poss|suspect|whether|vs|versus, question|possibility of,
@@ -208,6 +208,7 @@ _CUES = {
         {_OF_NOTE}|strong|positive family|fam|maternal|paternal |medical {_HX} {_FOR},
         {_OF_NOTE}|strong|positive fh|fhx|fmh|fmhx|f/h|famhx {_FOR}""",
     Cue(KIN): f"{_SIDE} {_KIN}",
+    Cue(KIN, is_first_word=True): "twin with|has|had|also",
     Cue(trails=IS_KIN): f"""
         in|affects|affecting {_WHOSE} {_SIDE} {_KIN}, |run|runs in |the|his|her|their|my family,
         on both|either sides|side of the|his|her|my family,
@@ -236,7 +237,7 @@ _CUES = {
         consistent with, {_SOME} episodes|episode|times, within normal limits|range,
         no|without |significant|interval|further change|changes|improvement|relief|response|better,
         not only|just|sure|certain|improved|improving|responding|responded|controlled|resolved,
-        not resolving|settling|settled|stopped|gone|better, don't|do_not know, no doubt,
+        not resolving|settling|settled|stopped|gone|cleared|better, don't|do_not know, no doubt,
         without difficulty|delay,
         by|with|per|to|from {_WHOSE} {_KIN}, #k of""",
     ADJECTIVE: """

@@ -22,7 +22,7 @@ _OF_THE_PATIENT = re.compile(
     r"(?:fe)?male|lady|gentleman|boy|girl|child|kid|baby|infant|toddler|newborn|neonate|teen\w*|"
     r"skin|wound|rash|legs?|arms?|hands?|f(?:oo|ee)t|eyes?|urine|stools?|sputum|ecg|ekg|exam|"
     r"\w+ly|now|also|still|then|since|has|have|had|do|does|did|to|not|never|\w+n't|will|would|may|"
-    r"\w+ing|\w+sion|\w+day|ago|night|can|could|should"
+    r"\w+ing|\w+sion|\w+day|ago|night|can|could|should|why|what|how|when|where"
 )
 _EDGES = " \t\"'“”#_~"
 _LONGEST_NAME = 3  # words, beyond which it is not bare
@@ -126,7 +126,7 @@ def _piece(words: str, says: int, written: str) -> Piece:
     elif head and (_ACTION.match(name) or name.lower().startswith(("a ", "an "))):
         says |= is_.QUALIFIED
     if says & is_.VERB and (has := _HAS.search(name)) and not _OF_THE_PATIENT.fullmatch(has[1]):
-        says |= is_.DOUBT
+        says |= is_.DOUBT * ("my " not in name[: has.start()].lower())  # "my knee has"
     if name.count(" ") >= _LONGEST_NAME + name.count(" of "):
         says |= is_.QUALIFIED
     if says & is_.THEN and says & is_.LATELY:
@@ -163,7 +163,7 @@ def _cut_at_cues(phrases: list[tuple[Cue, str]]) -> tuple[Piece, ...]:
         after = phrases[at + 1][0] if at + 1 < len(phrases) else None
         is_named = own.says & (is_.NAMED | is_.VALUE)
         if cue.shows & is_.CONDITION:  # "worse if he coughs" is a finding
-            is_advice = own.says & is_.ADVICE
+            is_advice = own.says & is_.ADVICE or (at and after and after.shows & is_.SYMPTOM)
             is_supposed = not (at or (after and after.leads & is_.PATIENT))
             cue = Cue(is_.SEEKS) if is_advice else Cue(shows=is_.DOUBT * is_supposed, is_link=True)
         goes_on = after and (after.is_name or after.shows & is_.VALUE or not any(after))
@@ -203,8 +203,10 @@ def _cut_at_cues(phrases: list[tuple[Cue, str]]) -> tuple[Piece, ...]:
                     own.written += written + phrases[-1][1]
                     break
                 is_whose = cue.leads & is_.KIN and " of " in own.written and last.is_name
+                is_reported = own.says & is_.DENIAL and own.written.lower().endswith(" that")
                 own = cut()
-                own.says = is_.DOUBT * bool(is_whose)  # "infant of a diabetic mother with"
+                own.says = is_.DOUBT * bool(is_reported)  # "it is not true that she has"
+                own.says |= is_.DOUBT * bool(is_whose)  # "infant of a diabetic mother with"
             own.lead(cue, written, last)
         elif cue.shows & is_.VALUE:
             is_denied = own.says & is_.DENIAL and last.is_link and not own.says & is_.VALUE

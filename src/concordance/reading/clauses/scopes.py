@@ -95,7 +95,10 @@ class _Walk:
             if self.stance and stance & is_.DOUBT:
                 self.stance.last = "unsure"
         elif joint & SEMICOLON:
-            self.stance = self.stance if self.stance and self.stance.is_heading else None
+            if self.stance and not self.stance.is_heading:
+                is_bare = not self.pieces[at].says & ~(is_.NAMED | is_.SYMPTOM)
+                self.stance.last = "unsure"  # "denies fever; cough; rash"
+                self.stance = self.stance if is_bare and self.stance.kind & is_.DENIES else None
             self.frame = self.frame if self.frame and self.frame.is_heading else None
         if joint & OPEN:
             self.outside.append((self.stance, self.frame))

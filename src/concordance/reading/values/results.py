@@ -106,8 +106,8 @@ _A_LATER_ONE = re.compile(
     rf"(?!{A_DOSE_OR_TIME}|/(?:7|12|52)\b)"
 )
 _ANOTHER_RANGE = re.compile(
-    rf"(?i)(?: ?[(\[]|[,;] (?:ref|normal|range|upper|lower|uln))[^()\[\]\n]{{0,40}}?"
-    rf"(?:\d ?(?:[-–]|to) ?\d|(?:[<>≤≥]=?|up to|under|below|above|limit|uln) ?[:=]? ?\d)"
+    r"(?i)(?: ?[(\[]|[,;] (?:ref|normal|range|upper|lower|uln))[^()\[\]\n]{0,40}?"
+    r"(?:\d ?(?:[-–]|to) ?\d|(?:[<>≤≥]=?|up to|under|below|above|limit|uln) ?[:=]? ?\d)"
 )
 _NOW = re.compile(r"(?i) (?:now|today|this morning|on repeat)\b")
 _BEFORE = re.compile(rf"(?i)(?: (?:{_WHEN}))?\)?")
@@ -256,6 +256,7 @@ def _result(
         return None
     newest, end, is_whole = _series(text, result, following)
     end += "(" in link and text.startswith(")", end)
+    is_whole &= newest is result or word not in ("previous", "prior", "baseline")
     is_whole &= not (TESTS[name].is_of_blood and _ANOTHER_RANGE.match(text, end, following))
     is_whole &= not (
         lead["kind"] or _A_CHANGE.search(link) or ("from" in link and newest is result)
@@ -282,6 +283,8 @@ def _opening(text: str, start: int, done: int) -> tuple[int, str, bool]:
         if is_apart or not (found := _WORD_BEFORE.search(text, max(done, start - 31), start)):
             return start, "", not text[start - 1 : start].isalpha()
         word = found[1].lower()
+        if text[found.start() - 1 : found.start()].isdigit():  # a unit, as in "on 2L"
+            return start, "", True
         if word in _OF_BLOOD:
             start = found.start()
         elif word in SAID or word == "hs":
