@@ -37,7 +37,7 @@ each of the first four, I mended the kinds of error that it showed. I wrote all 
 | My fourth, in more ordinary wording | 126 | 87.3%, 12.7% | 97.6%, 2.4%, **0%** |
 | All five | 1,104 | 85.2%, 12.3% | 93.6%, 3.1%, **2.7%** |
 
-So the target of 85% right is met, and that of 1% wrong is not shown. After tuning, the tester's file has 1 wrong of 470.
+So the target of 85% right is met, and that of 1% wrong is not shown. A few more kinds of doubt were added after the last file. After tuning, the tester's file has 1 wrong of 470.
 
 ## What failed
 
@@ -47,11 +47,14 @@ So the target of 85% right is met, and that of 1% wrong is not shown. After tuni
 - **Strictly bare lists cost Phenopackets 41%** (11.0 to 15.5 with no list), since `no seizure, high palate, ptosis` was unread from `high` on.
   A long list that opens its own sentence, after the present findings, may now have adjectives. That and `failure to thrive in infancy` gave 11.0 again.
 - **Chatty text lost most.** Banking77 went from 10.1 to 14.9, since `is it possible to`, `pending` and `my friend` were taken for cues.
-  Cues now act only on a bare name, or where a subject can stand. It ended at 11.3.
-- The first version took twice the old reader's time. A splitter whose every branch starts with one fixed character, and a short way for items with no cue, won most of that back.
+  Cues now act only on a bare name, or where a subject can stand. That gave 11.3, and later doubts took it to 11.9. With lists of 50 it went from 6.3 to 10.7,
+  since the few questions with nothing scored move the cap.
+- The first version took twice the old reader's time. A splitter whose every branch starts with one fixed character, and a short way for items with no cue, won part of that back.
+  Timed alternately three times, a new question takes 20 to 55 µs more (13% to 80%), and one whose items were met before 4 to 33 µs more. So "no slower" is not met.
 - On NegEx's held-out half, F1 was first 0.962 against 0.981, counting unread as missed. I looked at its errors and mended one (`can be seen`), so 0.972 is not a blind figure. Both readers have 4 wrong in silence.
 
 ## Not done
 
 Notes still use the old rules for values and denials, so that snapshots and fingerprints stay as they were. Only the blood count at
 one month was corrected in the table, from the tester's sources. Its other ranges are still unchecked.
+Switching notes over is two names in `values/in_notes.py`, but the same notes would then give another fingerprint.
