@@ -11,7 +11,7 @@ from concordance import Client
 from concordance.client.errors import Refusal
 from concordance.measure.load.recheck import recheck
 from concordance.wire.api import CalibrationRequest, LabelledQuestion
-from tests.clusters import at_length, concordance, eventually
+from tests.clusters import concordance, eventually
 from tests.hub.guide import rare
 from tests.hub.guide.rare import CATALOGUE, DISEASES
 
@@ -57,10 +57,10 @@ def test_a_guide_is_frozen_at_a_trial_turned_on_later_kept_after_a_removal_and_r
         cluster.restart("hub-0", "hub-1")
         report = client.calibrate(CalibrationRequest(**first))
         assert (report.guide.size, report.guide.secret_cases) == (trial.guide.size, 533)
-        assert not (report.guide.is_used or client.ask(at_length(rare.FINDINGS[0])).guided)
+        assert not (report.guide.is_used or client.ask(", ".join(rare.TYPICAL[0])).guided)
         assert "these give 0" in " ".join(calibrate("--new-guide", "--force").stderr.split())
         assert "floor alone fills the sets" in calibrate("--guide", "--if-changed").stdout
-        assert not client.ask(at_length(rare.FINDINGS[0])).guided
+        assert not client.ask(", ".join(rare.TYPICAL[0])).guided
         assert "The guide is in use" in calibrate("--no-floor", "--if-changed").stdout
 
         cluster.kill(*cluster.nodes[:2])
