@@ -146,3 +146,13 @@ def test_an_unknown_id_that_may_be_a_stored_patients_is_settled_by_an_export(wor
         after(stored, questions=[row], add=True)
     settled = after(stored, questions=[*(each.case for each in cases_in(stored)), row], add=True)
     assert ids_in(settled) == {*ids_in(stored), row.lasting_id}
+
+
+def test_an_export_pays_for_its_possible_copies_wherever_it_is_given(tmp_path):
+    file = labelled(*ALL)
+    stored = after(None, questions=file * 2 + file[:1], catalogue=OLD)
+    assert stored.history.copies
+    lines = msgspec.json.Encoder().encode_lines([each.case for each in cases_in(stored)])
+    (path := tmp_path / "export.jsonl").write_bytes(lines)
+    elsewhere = after(None, questions=read_questions(path, None).questions, catalogue=OLD)
+    assert elsewhere.history.copies == stored.history.copies

@@ -411,7 +411,8 @@ class LabelledQuestion(_Answers, omit_defaults=True):
     answer: CandidateText = ""  # needed. With a catalogue, it is a condition's id or text.
     candidates: CandidateTexts | None = None  # None: the default list. A catalogue overrides it.
     group: str | None = None
-    occurrence: int | None = None  # numbers the patients whose questions read alike, from 1
+    # Numbers the patients whose questions read alike, from 1. An export gives 0 to a possible copy.
+    occurrence: int | None = None
     # Marks a case that was drawn from a note, and so proves no coverage. It is the case's length.
     fewest_words: Annotated[int, Meta(ge=0, le=MAX_QUESTION_CHARACTERS)] = 0
     # As an export gives it. The case is then that stored one, whatever its wording and answer.
@@ -426,6 +427,11 @@ class LabelledQuestion(_Answers, omit_defaults=True):
     def is_drawn(self) -> bool:
         """Whether `node cases` made it. A typed case may have a `draw_mark` too."""
         return bool(self.fewest_words)
+
+    @property
+    def may_be_copy(self) -> bool:
+        """Whether the hubs that exported it could not tell its patient from another."""
+        return bool(self.lasting_id) and self.occurrence == 0
 
 
 class StoredCase(Struct, omit_defaults=True):

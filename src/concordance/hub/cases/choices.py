@@ -82,6 +82,7 @@ class Choices:
         ]
         staying = [*dict.fromkeys(originals(rows, marks, evident=True))]
         doubts = may_be_copies([rows[at] for at in staying], [marks[at] for at in staying])
+        doubts = [e or labelled[at].may_be_copy for at, e in zip(staying, doubts, strict=True)]
         drawn = {each.asked.id for each in list_of(self._stored) if each.is_drawn}
         cases = (
             Case(asked[at], pool, "scored", _is_drawn(labelled[at], drawn), may_be_copy)

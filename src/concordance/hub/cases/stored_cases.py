@@ -33,7 +33,8 @@ def listed(record: EpochRecord, stored: Calibration) -> list[StoredCase]:
         if fold(answer) in former and not (is_lacking and former[fold(answer)] == text):
             answer = text
         answer = answer[:MAX_CANDIDATE_CHARACTERS]  # a stored one may be longer, if it is lacking
-        case = LabelledQuestion(asked.question, answer, candidates, occurrence=seen[wording])
+        occurrence = 0 if each.may_be_copy else seen[wording]
+        case = LabelledQuestion(asked.question, answer, candidates, occurrence=occurrence)
         case.fewest_words = max(word_count(asked.question), 1) if each.is_drawn else 0
         case.lasting_id, case.given_by = asked.id, asked.source or None
         cases.append(StoredCase(asked.id, each.pool, case, cohort=asked.intake))
