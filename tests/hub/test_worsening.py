@@ -135,3 +135,25 @@ def test_a_discount_is_kept_only_if_every_place_of_muting_can_still_be_used(caus
     mutes = mutes.muting(["node-3", "node-4"][: mutes.free_places(2)], "operator", "", 0)
     assert EpochRule(mutes.applied_to(chosen, 900), calibration).smallest_cutoff > 0
     assert bool(chosen.discounted) == is_kept
+
+
+def nights_taken(sizes, muted):
+    """An operator accepted (2, 3). A muting then made that `muted`, and each night has a size."""
+    dice, nodes = np.random.default_rng(0), [NodeCalibration("north", 1, 0.2, None)]
+    calibration = Calibration((open_question(dice, 0),) * 500, catalogue=CATALOGUE)
+    record = replace(record_for(calibration), suspended=("south",))
+    epochs = mock.AsyncMock(tables=mock.Mock(study=mock.AsyncMock(return_value=nodes)))
+    now, made = Sizes(*muted), Sizes(2, 3)
+    for size in sizes:
+        epoch, draft = Epoch(record, calibration), Sizes(size, 1.5 * size)
+        with mock.patch.object(worsening, "_sizes_of", side_effect=[now, made, draft]):
+            past = asyncio.run(Past.of(epochs, epoch, is_unattended=True))
+            if asyncio.run(past.objection(epochs, epoch, nodes, mends=False)):
+                return
+        record, now, made = past.noted_in(record, nodes), draft, draft
+        yield size
+
+
+def test_a_muting_excuses_what_it_costs_on_every_night_and_no_more():
+    assert [*nights_taken([2.5, 3, 3.5, 4.5, 5.5], muted=(2, 3))] == [2.5, 3, 3.5]
+    assert [*nights_taken([8, 8, 8, 11, 15], muted=(8, 12))] == [8, 8, 8, 11]

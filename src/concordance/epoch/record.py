@@ -301,6 +301,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     service: str = DEFAULT_SERVICE
     changed_in: int = 0  # the last epoch that changed this service, unless this one does
     has_table: bool = True  # for its first cohort, if one fits. Otherwise that has planes too.
+    # From format 7. What mutings and suspensions have added to the `accepted` sizes since.
+    excused: tuple[float, float] | None = None
 
     @property
     def last_change(self) -> int:
@@ -379,6 +381,8 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         Only `decode_records` sets those, and no copy inherits them.
         """
         fields = msgspec.structs.asdict(self)
+        if not self.excused:
+            del fields["excused"]
         if (version := self.format_needed) > 5:
             return msgspec.msgpack.encode(fields | {"format_version": version})
         fields |= _FORMAT_5_UNUSED

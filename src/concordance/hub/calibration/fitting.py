@@ -130,7 +130,9 @@ class Fitting:
         guided = ordinary
         if not draft.waives_floor:
             guided, _ = await self._tuned(floor_for(draft.alpha), previous)
-            guided = replace(guided, accepted=draft.accepted, kept=draft.kept)
+            guided = replace(
+                guided, accepted=draft.accepted, excused=draft.excused, kept=draft.kept
+            )
             guided = paying_for_choice(guided, calibration)
         guided = replace(guided, guide="used")
         rule = await rule_of(guided, calibration)

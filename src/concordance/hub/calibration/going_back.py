@@ -159,7 +159,7 @@ class _Undoing:
         draft = mutes.applied_to(record, questions_for_table(*self.old))
         if mutes.free_places(record.budget) < 0 or not draft.rank:
             raise _refusal(record, "its cases can't pay for the nodes that are muted now")
-        return Epoch(replace(draft, kept=(), accepted=None), calibration)
+        return Epoch(replace(draft, kept=(), accepted=None, excused=None), calibration)
 
 
 async def _following(epochs: ServiceEpochs, links: NodeLinks, leader: EpochRecord) -> _Undoing:

@@ -56,6 +56,7 @@ class Past(NamedTuple):
     limit: Sizes | None = None  # the same, or what the mutings in force have made of it
     bound: float = 0.0  # the smaller of the limit's and the parent's own
     sizes: Sizes | None = None  # the parent's own
+    excused: tuple[float, float] | None = None  # what the limit has beyond the accepted sizes
 
     @staticmethod
     async def of(epochs: ServiceEpochs, parent: Epoch | None, is_unattended: bool) -> "Past":
@@ -65,15 +66,19 @@ class Past(NamedTuple):
         record, nodes = parent.record, await epochs.tables.study(nodes_of, *parent)
         if not is_unattended:
             return Past(record, nodes)
-        accepted = now = await _sizes_of(epochs, parent)
+        made = now = await _sizes_of(epochs, parent)
         has_mutings = any(each.cause != "down" for each in record.muted)
         has_mutings |= bool(record.suspended)
-        if record.accepted:
-            accepted = Sizes(*record.accepted)
-        elif has_mutings or record.reserve:
-            accepted = await _sizes_of(epochs, await epochs.load(await epochs.first_to_use(record)))
-        limit = Sizes(*map(max, accepted, now)) if has_mutings else accepted
-        return Past(record, nodes, accepted, limit, min(limit.bound, now.bound), now)
+        if has_mutings or (record.reserve and not record.accepted):
+            made = await _sizes_of(epochs, await epochs.load(await epochs.first_to_use(record)))
+        limit = accepted = Sizes(*record.accepted or made)
+        excused = None
+        if has_mutings:  # only what changed between calibrations is their doing
+            changes = zip(record.excused or (0, 0), made, now, strict=True)
+            usual, bound = excused = Sizes(*(max(e + new - old, 0) for e, old, new in changes))
+            most = accepted.usual + usual, accepted.bound + bound
+            limit = Sizes(*map(max, accepted, map(min, now, most)))
+        return Past(record, nodes, accepted, limit, min(limit.bound, now.bound), now, excused)
 
     def noted_in(self, draft: EpochRecord, nodes: Sequence[NodeCalibration]) -> EpochRecord:
         """The draft with what is accepted, and the scorers to keep until each changes once more."""
@@ -85,7 +90,9 @@ class Past(NamedTuple):
         kept += [each for each in record.members if each.name in fallen]
         scored = {each.name for each in draft.members if each.fingerprint}
         accepted = self.accepted and (self.accepted.usual, self.accepted.bound)
-        return replace(draft, accepted=accepted, kept=tuple(e for e in kept if e.name in scored))
+        excused = accepted and self.excused and (self.excused[0], self.excused[1])
+        draft = replace(draft, accepted=accepted, excused=excused)
+        return replace(draft, kept=tuple(e for e in kept if e.name in scored))
 
     def notes(self, draft: EpochRecord, is_barred: Callable[[Member], bool]) -> list[str]:
         """For the report."""
