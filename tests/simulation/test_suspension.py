@@ -221,3 +221,16 @@ def test_every_promise_holds_while_liars_cut_off_whom_they_like_and_hubs_fail(st
         for hub in hubs:
             assert not first_answer(consortium, 10, hub)[0].suspended
     assert any(each.suspended for _, each in consortium.history.answers())
+
+
+def test_members_within_the_budget_stay_suspended_at_no_services_cost(start):
+    consortium = start()
+    request = CalibrationRequest(consortium.cases[:140], catalogue=consortium.history.catalogue)
+    with consortium.client() as client:
+        client.calibrate(request, service="small")
+    with consortium.during(Fault("kill", tuple(consortium.nodes[:2]))):
+        with consortium.during(Fault("kill", (consortium.nodes[2],))):
+            assert len(first_answer(consortium, AFTER_S + 10)[0].suspended) == 3
+        eventually(lambda: not suspended(consortium), 90)
+        time.sleep(3 * AFTER_S)
+        assert len(consortium.ask(service="small").missing) == 2

@@ -43,12 +43,13 @@ class Suspending:
         orders: StandingOrders,
     ) -> None:
         self._epochs, self._links = epochs, links
-        self._outages, self._orders = outages, orders
+        self.outages, self._orders = outages, orders
         self._dark_since_s: dict[str, float] = {}
         self._back_since_s: dict[str, float] = {}
         self._last: tuple[object, WholeEpoch, str | None] | None = (
             None  # a draft, and any objection
         )
+        self._costly: tuple[object, bool] = None, False  # a suspension, and whether it is
         self._due_since_s: float | None = None
         self.problem: str | None = None  # why a change that is due is not made
 
@@ -83,7 +84,7 @@ class Suspending:
 
     def _watch(self, record: EpochRecord | None) -> None:
         now_s, linked = time.monotonic(), self._links.by_name
-        away, served = self._outages.agreed(record) if record else (), self._epochs.served.values()
+        away, served = self.outages.agreed(record) if record else (), self._epochs.served.values()
         dark = (e for e in away if e not in linked or not linked[e].channel.responsive)
         back = (
             name
@@ -116,10 +117,32 @@ class Suspending:
                 return None
         else:
             self._last, objection = None, None
-        if back and now_s >= min(back.values()) + _BACK_S and not is_bridge:
-            return await self._propose(newest, _with(newest, set(record.suspended) - back.keys()))
+        is_time = back and now_s >= min(back.values()) + _BACK_S
+        staying = frozenset(record.suspended).difference(back if is_time else ())
+        if not is_bridge and self._does_only_harm(newest, staying):
+            return await self._propose(newest, _with(newest, ()))
+        if not is_bridge and is_time:
+            return await self._propose(newest, _with(newest, staying))
         self._due_since_s = None
         return objection
+
+    def _does_only_harm(self, newest: WholeEpoch, names: frozenset[str]) -> bool:
+        """Whether suspending these costs a cohort its proof, though the budget has room."""
+        record, served = newest.record, self._epochs.served.values()
+        if not (names and served) or len(names) > record.budget:
+            return False
+        if self._costly[0] != (key := (record.number, names)):
+            drafts = _with(newest, ()).records, _with(newest, names).records
+            self._costly = key, bool(suspension.objection(*drafts, ends_outage=False))
+        if not self._costly[1]:
+            return False
+        absent = {
+            name
+            for e in served
+            for name in e.panel.names
+            if self._links.absence_from(e.panel, name)
+        }
+        return len(names | absent | self.outages.agreed(record)) <= record.budget
 
     def _draft(
         self, newest: WholeEpoch, names: frozenset[str], *, ends_outage: bool
