@@ -213,7 +213,7 @@ from unittest.mock import Mock
 from concordance.cli.commands import backup
 from concordance.epoch.store import Store
 os.fsync = lambda _: os.kill(os.getpid(), int(sys.argv[3]))
-settings, backup._replicas = Mock(), lambda _: 1
+settings, backup._book = Mock(), lambda _: Mock(consortium=Mock(hubs=[1]), answering=[])
 backup._open = lambda _: (settings, Store(Path(sys.argv[1]), "test"), None)
 backup.back_up_hub(None, sys.argv[2])
 """

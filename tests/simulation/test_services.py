@@ -282,3 +282,33 @@ def test_a_restore_brings_back_every_service(consortium, tmp_path, loses_an_epoc
     assert sets(consortium, "lists") and sets(consortium, "default")
     with consortium.client() as client:
         assert removed not in [each.id for each in client.cases(report["epoch"], service="lists")]
+
+
+def test_with_no_default_a_night_drops_no_setting_and_members_can_retire(make_consortium):
+    add_lists(consortium := make_consortium())
+    refused = consortium.command("calibrate", "--if-changed", "--deadline-ms", 900, check=False)
+    assert refused.returncode and "no service default" in refused.stderr
+    consortium.command("calibrate", "--if-changed")
+    consortium.command("calibrate", "--if-changed", "--budget", 1)
+    assert summaries(consortium)["lists"].budget == 1
+    consortium.cluster.kill(*(gone := consortium.nodes[-2:]))
+    time.sleep(2)
+    consortium.command("member", "retire", *gone)
+    assert sets(consortium, "lists")
+
+
+def test_a_pruning_reaches_a_service_that_a_restore_lost(make_consortium, tmp_path):
+    consortium = make_consortium(answering_hubs=1, bridge_s=1)
+    consortium.first_epoch()
+    cluster, config = consortium.cluster, consortium.cluster.config_path("hub-0")
+    consortium.command("hub", "backup", config, tmp_path / "backup.zip")
+    add_lists(consortium)
+    folder = cluster.processes[consortium.hubs[-1]].data_dir / "epochs"
+    eventually(lambda: len([*folder.glob("calibration-*")]) == 2)
+    with consortium.during(Fault("wipe", tuple(cluster.replicas))):
+        consortium.command("hub", "restore", config, tmp_path / "backup.zip")
+    time.sleep(15)
+    consortium.command("calibrate")
+    consortium.command("prune", "--keep", 1)
+    eventually(lambda: len([*folder.glob("calibration-*")]) == 1)
+    assert consortium.ask(consortium.hubs[-1])

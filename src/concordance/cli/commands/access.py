@@ -84,7 +84,10 @@ def retire(
     from concordance.wire.api import MAX_REMOVED_MEMBERS, CalibrationRequest
 
     with Client.from_profile(profile) as client:
-        leaving = check_retirement(client.status(), set(names), budget, switched_off=switched_off)
+        status = client.status()
+    leaving = check_retirement(status, set(names), budget, switched_off=switched_off)
+    service = status.epoch.service if status.epoch else None  # the others follow it
+    with Client.from_profile(profile, service) as client:
         for first in range(0, len(leaving), MAX_REMOVED_MEMBERS):
             client.remove_member(*leaving[first : first + MAX_REMOVED_MEMBERS])
         request = CalibrationRequest(budget=budget, written_off=names if switched_off else [])

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from concordance.hub.audit.store import SummaryStore
     from concordance.hub.config import HubConfig
     from concordance.hub.consensus.backup import Backup
+    from concordance.wire.addresses import AddressBook
 
 Config = Annotated[Path, typer.Argument(help="The hub's TOML configuration file.")]
 File = Annotated[Path, typer.Argument(help="The backup, a ZIP file.")]
@@ -32,9 +33,10 @@ def back_up_hub(config: Config, file: NewFile) -> None:
     place = named_place(file)
     is_in_folder, target = place.is_dir(), new_file(place)
     interrupt_on_signals()  # so that the draft is deleted
-    is_only_replica = settings.is_replica and _replicas(settings) == 1
+    book = _book(settings)
+    is_only_replica = settings.is_replica and len(book.consortium.hubs) == 1
     ask_again = second_look(store, is_only_replica=is_only_replica)
-    behind = why_behind(store, is_only_replica=is_only_replica)
+    behind = why_behind(store, is_only_replica=is_only_replica, others_answer=bool(book.answering))
     backup = back_up(store, target, summaries, behind, ask_again, is_in_folder=is_in_folder)
     _report("Backed up", backup, f" to {target}")
 
@@ -46,7 +48,7 @@ def restore_hub(config: Config, file: File) -> None:
     from concordance.hub.consensus.backup import restore
 
     settings, store, summaries = _open(config)
-    has_peers = settings.is_replica and _replicas(settings) > 1
+    has_peers = settings.is_replica and len(_book(settings).consortium.hubs) > 1
 
     def on_ready() -> None:
         if summaries and (summaries.segments.folder / RESTORING).exists():
@@ -68,11 +70,10 @@ def _report(verb: str, backup: "Backup", end: str) -> None:
     say(f"{verb} {epochs}, {rest}{end}")
 
 
-def _replicas(settings: "HubConfig") -> int:
+def _book(settings: "HubConfig") -> "AddressBook":
     from concordance.wire.addresses import AddressBook
 
-    book = AddressBook(settings.consortium, settings.tls.authority, settings.data_dir)
-    return len(book.consortium.hubs)
+    return AddressBook(settings.consortium, settings.tls.authority, settings.data_dir)
 
 
 def _open(config: Path) -> "tuple[HubConfig, Store, SummaryStore | None]":

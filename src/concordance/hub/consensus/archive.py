@@ -17,7 +17,7 @@ from concordance.epoch.state import Entry, State, entry_of, named_in
 from concordance.epoch.store import DiskError, calibration_name, record_name
 from concordance.hub.consensus.blobs import Blobs
 from concordance.hub.consensus.peers import Peers
-from concordance.hub.ledger.standing import StandingOrders
+from concordance.hub.ledger.standing import LOST_SERVICES, StandingOrders
 from concordance.hub.waiting import in_turns
 
 _RECORDS_AT_ONCE = 100  # decoding them holds the event loop for about a millisecond
@@ -189,9 +189,10 @@ class Archive:
         return oldest.number
 
     async def services(self) -> list[str]:
-        """Those of every epoch on this disk."""
+        """Those of every epoch on this disk, and any others that were ever pruned."""
         await self._read_every_record()
-        return in_order({service for names in self._calibrations.values() for service in names})
+        held = {service for names in self._calibrations.values() for service in names}
+        return in_order(held.union(self.prunings) - {LOST_SERVICES})
 
     async def first_to_use(self, record: EpochRecord) -> int:
         """The epoch that made this one's calibration, which mutings only carry over.
@@ -229,6 +230,9 @@ class Archive:
             return set()
         await self._read_every_record()
         uses = [(e, *each) for e, names in self._calibrations.items() for each in names.items()]
+        if current := self._calibrations.get(entry_of(state.settled)):
+            gone = {service for _, service, _ in uses} - current.keys()
+            firsts = dict.fromkeys(gone, firsts.get(LOST_SERVICES, 0)) | firsts
         kept = {name for entry, service, name in uses if entry.number >= firsts.get(service, 0)}
         known = {name for *_, name in uses}
         first_kept = min((firsts.get(service, 0) for _, service, _ in uses), default=0)

@@ -57,7 +57,12 @@ from concordance.hub.guide import shown_file
 from concordance.hub.ledger import standing
 from concordance.hub.ledger.incarnation import INCARNATION_KEYS
 from concordance.hub.ledger.removed_cases import ENDING
-from concordance.hub.ledger.standing import CONFIRMATIONS_FOLDER, PRUNINGS, StandingOrders
+from concordance.hub.ledger.standing import (
+    CONFIRMATIONS_FOLDER,
+    LOST_SERVICES,
+    PRUNINGS,
+    StandingOrders,
+)
 from concordance.wire.messages import Order
 
 _ORDERS_FILE = "orders.json"
@@ -415,12 +420,12 @@ def _gaps_in_epochs(
     entries = {*records_among(names), *named_in(state)}
     found = {e: _records(store, e) for e in entries if record_name(e) in copied}
     wanted, whole = {entry.number for entry in entries}, {0}
-    first_kept = min(
-        (prunings.get(each.service, 0) for records in found.values() for each in records), default=0
-    )
+    services = {each.service for records in found.values() for each in records}
+    firsts = {name: prunings.get(name, prunings.get(LOST_SERVICES, 0)) for name in services}
+    first_kept = min(firsts.values(), default=0)
     for entry, records in found.items():
         wanted.update(each.parent for each in records)
-        kept = (each for each in records if entry.number >= prunings.get(each.service, 0))
+        kept = (each for each in records if entry.number >= firsts[each.service])
         if records and all(calibration_name(each.calibration_digest) in copied for each in kept):
             whole.add(entry.number)
     lacking = ", ".join(str(number) for number in sorted(wanted - whole) if number >= first_kept)

@@ -30,6 +30,7 @@ _NOTICE_S = (QUIET_TICKS + 2) * TICK_S  # for a hub to notice that it has just b
 _INDEX_S = 2.5  # as long, and for the others to index the last summaries of a hub that has died
 _REPLY_S = 10.0
 _NO_REPLY = "it did not confirm that it was current: it may be paused, or unable to write"
+_OTHERS_ANSWER = "it was stopped or paused, and answering-only hubs may have answered meanwhile"
 _ROLLED_BACK = "its files no longer hold all that the running hub wrote to them"
 
 
@@ -65,7 +66,7 @@ async def keep_note(
                 await disk.write(write_durably, path, cause.encode())
 
 
-def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
+def why_behind(store: Store, *, is_only_replica: bool, others_answer: bool = False) -> str | None:
     """Why this disk may lack something that was acknowledged before the call. It blocks.
 
     Raises `Damaged` if the hub finds that its files were rolled back.
@@ -73,7 +74,8 @@ def why_behind(store: Store, *, is_only_replica: bool) -> str | None:
     path = store.folder.parent / NOTE_FILE
     if is_only_replica:
         # A hub whose folder was swapped for another runs on without the lock.
-        return _ask_only_replica(path, _REPLY_S if store.is_locked() else _NOTICE_S)
+        wait_s = _REPLY_S if store.is_locked() else _NOTICE_S
+        return _ask_only_replica(path, wait_s, _OTHERS_ANSWER if others_answer else None)
     if not store.is_locked():
         _refuse_if_rolled_back(path, _read(path))
         return "it was stopped, and knew nothing of what had happened since"
@@ -91,8 +93,8 @@ def second_look(store: Store, *, is_only_replica: bool) -> Callable[[], str | No
     return lambda: _ask_only_replica(path, _REPLY_S) if is_only_replica else _ask(path)
 
 
-def _ask_only_replica(path: Path, wait_s: float) -> str | None:
-    """Nothing is acknowledged without its disk, so its silence is no cause."""
+def _ask_only_replica(path: Path, wait_s: float, if_silent: str | None = None) -> str | None:
+    """No write is acknowledged without its disk, so its silence matters only if others answer."""
     noted = _read(path)
     if noted is not None and os.access(path.parent, os.W_OK):
         if (reply := _ask(path, wait_s)) != _NO_REPLY:
@@ -100,7 +102,7 @@ def _ask_only_replica(path: Path, wait_s: float) -> str | None:
         with suppress(OSError):
             write_durably(path, noted.encode())
     _refuse_if_rolled_back(path, noted)
-    return None if noted == _NO_REPLY else noted
+    return noted if noted and noted != _NO_REPLY else if_silent
 
 
 def _ask(path: Path, wait_s: float = _REPLY_S) -> str:

@@ -40,7 +40,7 @@ from concordance.hub.http.status import status_of
 from concordance.hub.ledger.addresses import moving, stored_as, unordered
 from concordance.hub.ledger.callers.tokens import draw_token
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.ledger.standing import Values, key_of, pruning_of
+from concordance.hub.ledger.standing import LOST_SERVICES, Values, key_of, pruning_of
 from concordance.hub.members.suspending import SUSPEND_AFTER
 from concordance.hub.muting import by_operator
 from concordance.hub.muting.driver import AUTOMATIC_MUTING
@@ -77,6 +77,11 @@ class Operating:
         is_for_all = is_nightly and "service" not in request.path_params
         names = self._hub.services.names if is_for_all else [named]
         bare = api.CalibrationRequest(if_changed=True, rate_per_s=asked.rate_per_s)
+        if named not in names:  # all services share the budget, and no other setting
+            bare.budget = asked.budget
+            if replace(asked, force=False) != bare:
+                detail = f"there is no service {named}, so name the one that these settings are for"
+                raise HubRefusal("invalid_request", detail)
         reports: dict[str, api.CalibrationReport] = {}
         refusals: list[HubRefusal] = []
         for name in names:  # one that fails holds back no other
@@ -183,6 +188,9 @@ class Operating:
         """POST /v1/prunings: orders every replica to delete its older calibrations."""
         keep = (await read_body(request, api.PruningRequest)).keep
         epochs, seen = self._hub.epochs, seen_by(request)
+        lost = {}
+        if not request.path_params:  # before the names are read, so that it covers no new service
+            lost[LOST_SERVICES] = await epochs.first_to_keep(keep, LOST_SERVICES)
         names = await epochs.services_ever()
         if request.path_params:
             if (name := service_in(request)) not in names:
@@ -196,7 +204,7 @@ class Operating:
                 )
 
         def change() -> Values:
-            return {pruning_of(name): str(first) for name, first in firsts.items()}
+            return {pruning_of(name): str(first) for name, first in (firsts | lost).items()}
 
         which = ", and ".join(f"of {name} from before epoch {at}" for name, at in firsts.items())
         if names == [api.DEFAULT_SERVICE]:
@@ -305,14 +313,8 @@ class Operating:
         if request.method == "DELETE":
             remark = await self._giving.give(lambda: {key: None}, caller, attempt)
             return done(caller, f"{name} is no longer quarantined", remark)
-        if node and node.member and not node.missing and status.epoch:
-            after, budget = status.budget_in_use + 1, status.epoch.budget
-            if after > budget and force == "false":
-                raise HubRefusal(
-                    "conflict",
-                    f"this would leave {after} nodes missing, over the budget of {budget}, so "
-                    "every question would be refused",
-                )
+        if node and not node.quarantined and force == "false":
+            await self._require_room_for(node, status)
         if self._hub.orders.of("quarantine").get(name, "") is None:
             attempt = self._giving.placed(attempt)
         try:
@@ -320,6 +322,22 @@ class Operating:
         except NoMajority as unsaved:
             remark = str(unsaved)
         return done(caller, f"{name} is quarantined, and counts as missing", remark)
+
+    async def _require_room_for(self, node: api.NodeStatus, status: api.Status) -> None:
+        """One hub's yes binds all, so one that lacks the node counts what the others lack too."""
+        hub = self._hub
+        epoch = hub.epochs.active or await hub.epochs.newest()
+        if not epoch or node.name not in (record := epoch.record).serving:
+            return
+        missing = {each.name for each in status.nodes if each.missing}
+        if node.missing or not status.epoch:
+            missing = {*hub.links.quarantined, *hub.suspending.outages.agreed(record)}
+        if (after := len({node.name, *missing}.intersection(record.serving))) > record.budget:
+            raise HubRefusal(
+                "conflict",
+                f"this would leave {after} nodes missing, over the budget of {record.budget}, so "
+                "every question would be refused",
+            )
 
     async def mute(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """PUT or DELETE /v1/mutes/NAME, which makes a new epoch."""

@@ -35,6 +35,7 @@ FORMAT_VERSION = 2
 FILE = "orders.sqlite"
 FORMAT_1_FILE = "directives.json"
 PRUNED_BEFORE = "pruned-before"  # a switch
+LOST_SERVICES = "*"  # in a pruning: those that the replica which ordered it had no record of
 PRUNINGS = f"switch/{PRUNED_BEFORE}"  # that switch's key, and the start of each pruning's own
 INCARNATION = "switch/era"
 CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/ledger/confirmations.py
