@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 from pyarrow import parquet
+from pyarrow.fs import LocalFileSystem
 
 from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
@@ -108,6 +109,27 @@ async def test_a_segment_that_has_left_the_archive_is_copied_again_before_it_exp
     with days_later(91):
         await asyncio.sleep(800)
         assert (await hub.held(), answers_in(folder)) == (set(), given)
+
+
+@story(1)
+async def test_a_segment_that_has_rotted_in_the_archive_is_copied_again_before_it_expires(hub):
+    await archive_to(folder := marked(hub.folder.with_name("archive")), hub)
+    await with_history(hub)
+    await asyncio.sleep(60)
+    sound = contents(folder)
+    (path := files_of(folder)[0]).write_bytes(bytes(path.stat().st_size))
+    with days_later(91):
+        await asyncio.sleep(800)
+        assert await hub.held() == set() and sound.items() <= contents(folder).items()
+
+
+def test_a_store_is_read_only_for_a_segment_that_is_due(tmp_path):
+    held = seal(filled(tmp_path)).segments
+    store, segment = object.__new__(archiving._Store), min(held)
+    store._files, store._path = LocalFileSystem(), str(held.folder)
+    assert store.has_file(segment, is_read=True)
+    (held.folder / segment.place).write_bytes(bytes(segment.size_bytes))
+    assert store.has_file(segment) and not store.has_file(segment, is_read=True)
 
 
 @story(1)

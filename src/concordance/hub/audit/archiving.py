@@ -9,7 +9,7 @@ import asyncio
 import logging
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from pathlib import Path
 
 from concordance.errors import ConcordanceError
@@ -28,13 +28,17 @@ _NICENESS = 10
 
 
 class Archiver:
-    """Looks for each segment in the archive once in a run, and again while it is due to expire."""
+    """Looks for each segment in the archive once in a run, and again while it is due to expire.
+
+    The first of those later looks reads the archive's copy, and mends it if it is damaged.
+    """
 
     def __init__(self, segments: Segments, archive: Path | Bucket, keep_days: int) -> None:
         self.problem: str | None = None
         self.holds: Archived = {}  # of the days that may expire by tomorrow, even if gone from here
         self._segments, self._archive, self._keep_days = segments, archive, keep_days
         self._archived: set[Segment] = set()
+        self._sound: set[Segment] = set()  # those of `holds`, which have been read there
 
     async def run(self) -> None:
         """Copies new segments, and retries after a failure, until cancelled."""
@@ -44,7 +48,7 @@ class Archiver:
             last_day = int(time.time()) // DAY_S - self._keep_days
             self._archived -= {each for each in self._segments if day_of(each.volume) <= last_day}
             try:
-                cause = await self._copy_new(worker)
+                cause = await self._copy_new(worker, last_day)
             except TimeoutError:
                 cause = "it does not respond"
             except ConcordanceError as error:
@@ -54,18 +58,20 @@ class Archiver:
                 cause = str(error)
             finally:
                 await worker.aclose()
-            self.holds = _runs_of(e for e in self._archived if day_of(e.volume) <= last_day)
+            self._sound = {each for each in self._archived if day_of(each.volume) <= last_day}
+            self.holds = _runs_of(self._sound)
             if cause and not self.problem:
                 log.error("cannot archive summaries: %s", cause)
             self.problem = cause and f"cannot archive summaries: {cause}"
 
-    async def _copy_new(self, worker: Worker) -> str | None:
+    async def _copy_new(self, worker: Worker, last_day: int) -> str | None:
         """The oldest go first, since they are the next to expire. With none, it is still opened."""
         new, cause = sorted(set(self._segments) - self._archived), None
         for first in range(0, len(new) or 1, _AT_ONCE):
             some = new[first : first + _AT_ONCE]
+            due = {each for each in some if day_of(each.volume) <= last_day} - self._sound
             async with asyncio.timeout(_LIMIT_S):
-                unread = await worker.run(_copy, self._segments.folder, self._archive, some)
+                unread = await worker.run(_copy, self._segments.folder, self._archive, some, due)
             self._archived.update(set(some) - unread.keys())
             cause = cause or next(iter(unread.values()), None)
         return cause
@@ -81,11 +87,13 @@ def _runs_of(segments: Iterable[Segment]) -> Archived:
     return runs
 
 
-def _copy(folder: Path, archive: Path | Bucket, segments: Iterable[Segment]) -> dict[Segment, str]:
-    """Returns those that can't be read here, each with the cause."""
+def _copy(
+    folder: Path, archive: Path | Bucket, segments: Iterable[Segment], due: Container[Segment] = ()
+) -> dict[Segment, str]:
+    """Returns those that can't be read here, each with the cause. `due` ones are read there too."""
     source, unread = Segments(folder), {}
     target = _Folder(archive) if isinstance(archive, Path) else _Store(archive)
-    for segment in (each for each in segments if not target.has(each)):
+    for segment in (each for each in segments if not target.has_file(each, is_read=each in due)):
         try:
             data = source.read(segment)
         except (ConcordanceError, OSError) as error:
@@ -99,9 +107,6 @@ class _Folder(Segments):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         self._check_mark()
-
-    def has(self, segment: Segment) -> bool:
-        return self.has_file(segment)
 
     def write(self, segment: Segment, data: bytes) -> None:
         super().write(segment, data)
@@ -133,12 +138,16 @@ class _Store:
             request_timeout=_REQUEST_S,
         )
 
-    def has(self, segment: Segment) -> bool:
-        found = self._files.get_file_info(f"{self._path}/{segment.place}")
-        return bool(found.size == segment.size_bytes)
+    def has_file(self, segment: Segment, *, is_read: bool = False) -> bool:
+        path = f"{self._path}/{segment.place}"
+        is_there = bool(self._files.get_file_info(path).size == segment.size_bytes)
+        if not (is_there and is_read):
+            return is_there
+        with self._files.open_input_file(path) as file:
+            return segment.is_content(file.read())
 
     def write(self, segment: Segment, data: bytes) -> None:
         with self._files.open_output_stream(f"{self._path}/{segment.place}") as stream:
             stream.write(data)
-        if not self.has(segment):
+        if not self.has_file(segment):
             raise ConcordanceError(f"{self._path} did not keep {segment.place}")
