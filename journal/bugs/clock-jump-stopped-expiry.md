@@ -8,10 +8,10 @@
 The paced time had the same fault, if a clock was fast at a hub's first start.
 
 **Fix.** The date comes down to the latest that any hub's clock or paced time bears out. No hub deletes ahead of its paced time, so filing under that day is safe. This also mends
-a date that 0.7.0 stored. The paced time is set back once every hub's clock has been behind it for an hour. A volume of any day but today's is sealed.
+a date that 0.7.0 stored. A volume of any day but today's is sealed.
 
 **A wrong guess.** I first meant to drop the date, and file by the hub's own paced time. But a stop leaves that behind the others', who would then delete early what it filed while cut off with a slow clock.
 
 **Tests.** `tests/hub/test_wrong_clocks.py`.
 
-**Cost.** If every clock stays a day or more slow for an hour, deletions wait as after a stop, for at most one retention. What is answered during a jump is still kept until its date is old.
+**Cost.** A fast first start is [still open](slow-clocks-set-the-paced-time-back.md). What is answered during a jump is still kept until its date is old.

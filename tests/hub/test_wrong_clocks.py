@@ -42,13 +42,23 @@ async def test_a_brief_jump_of_every_clock_stops_neither_sealing_nor_expiry(a, b
 
 
 @story(1)
-async def test_a_fast_clock_at_the_first_start_stops_neither_sealing_nor_expiry(hub):
-    with clocks_off_by(200):
-        await hub.restart(wipe=True)
-        await asyncio.sleep(4)
-    await asyncio.sleep(3_610)
-    await hub.restart()
+async def test_an_hour_of_slow_clocks_delays_no_later_expiry(hub):
+    await asyncio.sleep(3)
+    with clocks_off_by(-100):
+        await asyncio.sleep(3_610)
     await check_that_a_new_day_is_sealed_and_expires(hub)
+
+
+@story(2)
+async def test_a_new_disk_gets_what_was_answered_after_an_hour_of_slow_clocks(a, b):
+    await asyncio.sleep(3)
+    with clocks_off_by(-100):
+        await asyncio.sleep(3_610)
+        given = a.answer(3, NOW_S - 100 * DAY_S)
+        await asyncio.sleep(40)
+    await b.restart(wipe=True)
+    await asyncio.sleep(40)
+    assert await b.held() == given
 
 
 @story(1)
@@ -89,3 +99,16 @@ async def test_replies_that_outlast_their_summaries_also_outlast_a_jump(hub):
     with clocks_off_by(110):
         await asyncio.sleep(40)
     assert files_in(hub.folder / "audit")
+
+
+@story(1)
+async def test_deleting_its_dates_mends_a_hub_whose_first_clock_was_fast(hub):
+    with clocks_off_by(200):
+        await hub.restart(wipe=True)
+        await asyncio.sleep(4)
+    await hub.kill()
+    for name in "date", "paced-time":
+        (hub.folder / "audit" / name).unlink()
+    hub.start()
+    await asyncio.sleep(3)
+    await check_that_a_new_day_is_sealed_and_expires(hub)

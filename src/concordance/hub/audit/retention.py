@@ -10,8 +10,8 @@ archive is known to hold all that any hub has of it. Until then it is copied and
 Every clock may jump ahead together, which looks just like a stop. So a hub deletes only what is too
 old by a *paced* time, which it keeps on disk. That moves only while the hub runs, and never passes
 its clock. It makes up for a jump once the hub has run for a whole retention since, as all that was
-filed before the jump is then due in any case. If it began too fast, it is set back, once every
-clock has been behind it for an hour. That can only delay a deletion.
+filed before the jump is then due in any case. It is never set back, even if it began too
+fast, since that looks just like clocks that have become slow.
 
 The last date that every hub's clock had reached is kept on disk, and nothing is filed under an
 earlier one. So a hub whose clock has fallen back loses nothing, even if it hears no other. That
@@ -37,7 +37,6 @@ from concordance.wire.messages import AuditHeld
 FILE, PACED_FILE = "date", "paced-time"
 _PACE = 1.0  # paced seconds for each that the hub runs. Any more could delete early.
 _SAVE_PACED_EVERY_S = 3_600
-_SET_BACK_AFTER_S = 3_600
 _FIRST_DATE = date(1970, 1, 1)
 _UNHEARD = AuditHeld({}, today=0, keep_days=0)
 
@@ -69,7 +68,6 @@ class Retention:
             self._paced_on_disk_s, self._ahead_s, self._doubted_s = stored[:3]
         self._paced_s: float = self._paced_on_disk_s
         self._paced_at_s: float | None = None  # on the monotonic clock
-        self._too_fast_s = 0.0  # for how long it has been ahead of every hub's date
 
     @property
     def paced_day(self) -> int:
@@ -142,10 +140,6 @@ class Retention:
         if not self._paced_s:  # the clock may have jumped since the last summaries were filed
             ends_s = ((day + 1) * DAY_S for day in days_on_disk if day < self.own_day())
             self._paced_s = max(ends_s, default=clock_s)
-        is_too_fast = self.paced_day > max([self.own_day(), *(each.today for each in others)])
-        self._too_fast_s = self._too_fast_s + ran_s if is_too_fast and all_are_heard else 0
-        if self._too_fast_s > _SET_BACK_AFTER_S:
-            self._paced_s = clock_s
         allowed_s = max(self._paced_s + step_s, min(days_on_disk, default=0) * DAY_S)
         self._ahead_s = min(self._ahead_s + step_s, clock_s)
         self._doubted_s += step_s
@@ -155,7 +149,7 @@ class Retention:
         self._paced_s = max(self._paced_s, min(allowed_s, clock_s))
         if self._ahead_s < self._paced_s + _SAVE_PACED_EVERY_S:  # there is nothing to wait for
             self._ahead_s, self._doubted_s = clock_s, 0
-        if abs((paced_s := int(self._paced_s)) - self._paced_on_disk_s) >= _SAVE_PACED_EVERY_S:
+        if (paced_s := int(self._paced_s)) - self._paced_on_disk_s >= _SAVE_PACED_EVERY_S:
             with suppress(OSError):
                 text = f"{paced_s} {self._ahead_s:.0f} {self._doubted_s:.0f}\n"
                 await disk.write(write_durably, self._paced_path, text.encode())
