@@ -298,3 +298,35 @@ first be confirmed. A refusal counts as a mend. The simulator's plug-in now pass
 **The fix of [settings lost in a bridge](bugs/settings-lost-in-a-bridge.md) had a gap.** A restarted node learns a kept scorer's fingerprint only by opening it, and waits 3 s for that.
 If it takes longer, the node wrote `in-use.toml` without it until it opened. If the settings were put back to the outgoing ones, the node dropped it for good, and was missing when the bridge ended.
 No set was wrong. The node now keeps such settings until they have opened. An `in-use.toml` that `efee0b64` wrote still opens, and its scorer serves.
+
+## Every changed test of 0.8.0
+
+A second reader, a model that wrote none of these changes, read every change to an existing test from `45505e4c` to `90bddc44`. No fault test's limits, timing or seeds were eased.
+Only the tests that it changed were run. It ran no part of the outside check.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `hub/test_cohorts.py`: cases that hubs can't read | **Weaker, and it hid a bug** | The case with 250 such cases was dropped. With it, `cohorts_for` raises `IndexError`, and a real hub answers a calibration with 500. `known_issues/test_unread_cases.py` shows that. The old test is back for cohorts that count words as written, which stored epochs have. A plug-in's own language no longer gets a cohort. |
+| The rest of that file | Weaker; mended | Padding alone could be refused for any reason, and must give the right one again. The mean size leaves out refused questions, which may be 3% at most. |
+| `reading/test_everyday_wording.py`, `test_values.py` | **Weaker; partly mended** | They were exact only for the first reader, and today's could leave anything unread. It does so in 40 of 457 wordings and 4 of 35 typed values, and for `Ca2+` and `8.000`. Those are now listed, and it must read every other. Degrees, and a note's likeness to a question, are checked for it again. What is listed used to be read rightly. |
+| `reading/test_questions.py`, `test_findings.py` | As strict | They are exact for both readers, and the first one's digest is unchanged. |
+| From `known_issues/test_misread_text.py` | Two ask for less | `No history: fever` and `no significant PMH positive for fever` asked for a present fever. They now ask for an unread one, which ends the wrong denial but scores nothing. The others are exact readings. |
+| From `known_issues/test_lost_segments.py`, `test_restored_node.py` | Stricter | They have the same faults, and more assertions. The rotten segment is in a small folder; in a large one, a backup finds it only by chance. |
+| `simulation/test_bridges.py` | Weaker; restored | Its new check, that sets hold the earlier ones, could not fail: three whole votes of seven still fill them. The old assertion stands beside the new ones. `hub/test_ending_epochs.py` is the test of the fix. |
+| `simulation/story.py`, `audits.py`, `lab/chaos/sightings.py` | Stricter | Replicas are looked at every 0.25 s again, and a bad disk excuses no lost replies. |
+| `epoch/test_late_grants.py` | Restored | Its issuer had become a muting, since made-up values are now refused. It is an issuer again, with valid ones. |
+| The other `epoch/` tests, and the view explorer | As strict | Three more files use a muting as any order, which the ledger treats alike. The explorer keeps its scopes, its least numbers of states and its broken variants, and adds to each. |
+| 503 for 404, in `faults/test_confirmations.py` and `end_to_end/test_changed_surroundings.py` | As strict, of a rule that changed | An absent hub may hold the answer. Each still requires 404 with no hub away, and the erasure must still count for its own caller alone. |
+| `hub/test_metering.py` | As strict, of a rule that changed | A flood now waits, where its link was closed. `test_turns.py` has the second dial, the cap on what waits, and the link's end. The new bound passed if nothing was heard, and now does not. |
+| `at_length` and `terse`, and their users | As strict | The floods of costly candidates would be lighter if their question were refused. On a small workload, a real hub answered it. Those large tests don't assert that, and were not run. |
+| `end_to_end/test_confirming.py`, `test_findings.py`, `test_guide.py`, `test_restoring.py`, `test_sign_on.py` | As strict | Questions use the cases' words, and counts and alerts are the same. One denial must now change the scores, where all were denied. The restore has one more step before the old check. |
+| The outside check: a retry's earlier set | Rightly replaced | Another rule's trace gave a whole vote to a node that had replied. The test of the set is the same, and a missing trace still fails. The run that showed it was not repeated. |
+| The outside check: what a bridge adds | Stricter | Absent nodes excuse a full set only under a calibration of 0.7.0. It has a new forgery and a new episode. |
+| The outside check: fingerprints, cohorts and readings | Stricter | Replies are compared across fingerprints, on all cases. Only the upgrade's plug-in still scores text, and those parts have not been run since. |
+| `node/test_restored_nodes.py`: exclusions | Restored, as far as it can be | The old known issue's case must be refused. A list that no hub heard of is still lost with a whole restore, once a majority replies or with `--offline`. |
+| `page/`: pasted lists | Stricter than in 0.7.0 | The lost inputs are back. In ten doubtful layouts a name may be in a notice, where it once had to be read, and a bare code is not held back. |
+| `hub/test_audit_summaries.py`, `test_archiving.py`, `test_list_lengths.py`, `cds/test_chart_senses.py`, `node/test_reference_documents.py` | Rightly replaced | Each required what a fix forbids. Their successors are as exact. |
+| `hub/test_wrong_clocks.py`: a fast clock at the first start | A known issue again | Its fix was undone. The test is whole, and the README has its line. |
+| `--offline`, patients on charts, mocks and signatures | As strict | No assertion was lost. Refusals with no hubs have tests of their own. |
+
+The new test files were read too. None asserts nothing, and none was seen to rest on tight timing: their clocks are simulated, or their limits grow with the time that has passed.

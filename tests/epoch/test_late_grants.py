@@ -8,18 +8,19 @@ from concordance.hub.ledger.keeper import Attempt
 from tests.epoch.test_orders import calibrated, converged, cut_off_as_it_writes, refusal
 from tests.epoch.world import simulate, story
 
-BAR, ORDER = "bar/north/ada", "muting/north"
+BAR, ISSUER = "bar/north/ada", "issuer/north"
+TERMS, OTHER_TERMS = (f'{{"url": "https://north.example", "audience": "{e}"}}' for e in "ab")
 
 
 KINDS = pytest.mark.parametrize(
     ("key", "before", "grant", "restriction"),
     [
         (BAR, "admin", None, "admin"),
-        (ORDER, "terms", "other terms", None),
+        (ISSUER, TERMS, OTHER_TERMS, None),
         ("quarantine/node-1", "admin", None, "admin"),
         ("token/ward", None, '{"name": "ward", "role": "ask", "sha256": "%s"}' % ("0" * 64), None),
     ],
-    ids=["bar", "order", "quarantine", "token"],
+    ids=["bar", "issuer", "quarantine", "token"],
 )
 
 
@@ -102,13 +103,13 @@ async def test_a_removal_that_finds_nothing_shuts_out_a_failed_or_stalled_grant(
     a, b, _ = await calibrated(world)
     stalled = Attempt.new(await b.giving.revision())
     cut_off_as_it_writes(world, a)
-    assert await refusal(a.give({ORDER: "terms"})) == "not_saved"
-    await b.giving.look_for(ORDER)
+    assert await refusal(a.give({ISSUER: TERMS})) == "not_saved"
+    await b.giving.look_for(ISSUER)
     world.heal()
-    assert await refusal(b.give({ORDER: "terms"}, attempt=stalled)) == "conflict"
+    assert await refusal(b.give({ISSUER: TERMS}, attempt=stalled)) == "conflict"
     await asyncio.sleep(5)
-    assert not any(hub.orders.of("muting") for hub in world.hubs)
-    assert await b.give({ORDER: "terms"})
+    assert not any(hub.orders.of("issuer") for hub in world.hubs)
+    assert await b.give({ISSUER: TERMS})
 
 
 @story()

@@ -177,6 +177,25 @@ def test_p1_words_that_the_hub_leaves_unread_borrow_no_proof():
         assert "nothing in the question can be scored" in str(lack_of_proof(epoch, each))
 
 
+@pytest.mark.parametrize("foreign_cases", [0, 250])
+def test_p1_nor_do_they_in_cohorts_that_count_words_as_written(foreign_cases):
+    """As those of 0.7.0 do. A plug-in may know the language of the unread words."""
+    dice, foreign = np.random.default_rng(0), f"{typed(18)}, sin rash"
+    cutoff = tuple(
+        replace(scored := open_question(dice, 0), asked=replace(scored.asked, question=each))
+        for each in [typed(20)] * 300 + [foreign] * foreign_cases
+    )
+    cohorts = cohorts_for([each.asked for each in cutoff], FEWEST, reader=None)
+    record = record_for(Calibration(cutoff[:300], catalogue=CATALOGUE), cohorts=cohorts)
+    calibration = Calibration(cutoff, catalogue=CATALOGUE)
+    epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
+    assert not lack_of_proof(epoch, f"{typed(20)}. Kein Fieber.")
+    assert "too short: it has 12" in str(lack_of_proof(epoch, f"{typed(12)}. Kein {typed(9)}."))
+    for each in foreign, f"{typed(20)}, Ø fever":
+        assert ("could not be read" in str(lack_of_proof(epoch, each))) == (not foreign_cases)
+        assert not foreign_cases or epoch.rule.place_for(each) == 1
+
+
 @pytest.mark.parametrize(
     "padding",
     [
@@ -193,7 +212,8 @@ def test_p1_findings_that_tell_nodes_nothing_make_no_question_longer(padding):
     epoch = PreparedEpoch(record, calibration, EpochRule(record, calibration))
     assert not lack_of_proof(epoch, as_question(signs + padding))
     assert "too short: it has 2" in str(lack_of_proof(epoch, as_question(signs[:2] + padding)))
-    assert lack_of_proof(epoch, as_question(padding))
+    why = "too short: it has 1" if padding[0].mark == "present" else "nothing in the question can"
+    assert why in str(lack_of_proof(epoch, as_question(padding)))
 
 
 def test_p1_each_cohort_pays_for_its_own_ramp_and_for_the_whole_charge():

@@ -84,7 +84,7 @@ def test_questions_earn_only_responses(tmp_path, costly):
         channel, heard = await asked_much(bench), []
         bench.links.errands.append(lambda name, batch: heard.extend(batch))
         say(channel, *[costly] * 1_000)
-        assert len(heard) <= 100
+        assert 0 < len(heard) <= 100
 
     run(tmp_path, test)
 

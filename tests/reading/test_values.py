@@ -58,6 +58,11 @@ TYPED = {
     "CRP 200 Jan, HR 120 100 mg given": "high CRP | Jan | high heart rate | 100 mg given",
     "Urine dark. Bili 300": "Urine dark | high bilirubin",
 }
+# In these, today's reader leaves a value unread. It must read every other that the first does.
+DOUBTED = [
+    *("PMH: HbA1c 9%, Na 140", "3 day old rash, HR 150", "BP 80/40 110 bpm"),
+    *("CRP 200 Jan, HR 120 100 mg given", "Ca2+ 4.060", "Ca++ 4.060", " 500.000 /ul", "tin 8.000 "),
+]
 UNCLEAR = [
     *("glucose 20", "Hb 12.5", "CRP 5", "neutrophils 60", "Na 121 mg/dL", "K 7.2 mg/kg", "K 72"),
     *("child, HR 110", "2 day old, bilirubin 200", "urine sodium 120", "low K 7.2", "Na 121-140"),
@@ -93,7 +98,7 @@ def said(question):
     """Whatever the degree. Today's reader gives no other level, and flags any that it lacks."""
     findings, now = first(question).findings, read_question(question)
     then, today = ({(e.text, e.mark) for e in each if e.value} for each in (findings, now.findings))
-    assert today == then or (today < then and now.unread)
+    assert today == then or (any(e in question for e in DOUBTED) and today < then and now.unread)
     assert all(each.understood for each in findings)
     words = " | ".join(in_words(Finding(e.text, e.mark, past=e.past)) for e in findings)
     return words.replace("very ", "").replace("high fever", "fever")
@@ -118,6 +123,9 @@ def test_a_note_is_indexed_as_the_same_question_is_scored(text):
     note, _ = read_notes(Reader(term_of), [text])
     asked = own_terms(np.frombuffer(terms, np.uint32), np.frombuffer(marks, np.uint8))
     assert own_terms(note.terms, note.marks) == asked
+    terms, marks = unpacked(packed(read_question(text).findings))
+    today = own_terms(np.frombuffer(terms, np.uint32), np.frombuffer(marks, np.uint8))
+    assert text in DOUBTED or {*today} == {*asked}  # which gives a repeat only once
 
 
 def test_a_value_in_a_note_takes_any_context_but_a_denial_and_changes_no_other():
@@ -134,6 +142,8 @@ def test_a_level_is_marked_only_if_the_value_is_surely_far_from_its_range():
     question = "CRP 21 mg/L, CRP 213 mg/L, CRP 21, Na 129, Na 112, CRP > 200 mg/L"
     found = [each.text.startswith("very ") for each in first(question).findings]
     assert found == [False, True, False, False, True, False]
+    today = [read_question(each).findings for each in question.split(", ")]
+    assert [each.text.startswith("very ") for [each] in today] == found
 
 
 @pytest.mark.parametrize("text", UNCLEAR)

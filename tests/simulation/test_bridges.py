@@ -170,7 +170,8 @@ def test_p7_a_rule_that_has_lost_over_its_budget_of_scorers_gives_them_whole_vot
         cluster.configure(name, min_patients=2)
     cluster.restart(*changed)
     recalibrate(consortium, cap=0.1)
-    assert all(old <= now for old, now in zip(before, sets(consortium), strict=True))
+    # Three whole votes of seven keep everything. hub/test_ending_epochs.py has smaller sets.
+    assert {len(each) for each in sets(consortium)} == {len(consortium.history.catalogue)}
     answer = consortium.ask(trace=True)
     [earlier] = answer.trace.bridged.values()
     assert not earlier.levels.keys() & {*changed}
