@@ -66,13 +66,7 @@ def test_measurements_are_findings_with_values():
         ({"label": "Not Detected"}, Finding("HIV antibody", "absent")),
         ({"label": "Normal"}, Finding("abnormal HIV antibody", "absent")),
         ({"label": "Pending"}, Finding("HIV antibody", "sought")),
-        ({"id": "NCIT:C38757"}, Finding("HIV antibody", "absent")),
-        ({"id": "NCIT:C0"}, Finding("HIV antibody", "sought")),
-        ({"label": "Negative Finding"}, Finding("HIV antibody", "absent")),
-        ({"label": "Negative (qualifier value)"}, Finding("HIV antibody", "absent")),
-        ({"id": "SNOMED:260385009", "label": "Negativ"}, Finding("HIV antibody", "absent")),
-        ({"label": "Within Reference Range"}, Finding("abnormal HIV antibody", "absent")),
-        ({"label": "Nothing found"}, Finding("HIV antibody Nothing found", "sought")),
+        ({"id": "NCIT:C38757"}, Finding("HIV antibody", "sought")),
     ],
 )
 def test_a_test_that_found_nothing_is_not_present(result, finding):
@@ -96,55 +90,47 @@ def levels(*measurements, **subject):
     return [in_words(replace(e, value=None, unit=None)) for e in findings[-len(measurements) :]]
 
 
-@pytest.mark.parametrize(
-    "when",
-    [
-        {"ageRange": {"start": age("P1M")["age"], "end": age("P5M")["age"]}},
-        {"ontologyClass": {"id": "HP:0003593", "label": "Infantile onset"}},
-        {"timestamp": "2021-05-14T10:35:00Z"},
-        age("P0.25Y"),
-    ],
-)
-def test_an_infant_is_judged_as_one_however_its_age_is_given(when):
-    subject = {"timeAtLastEncounter": when, "dateOfBirth": "2021-03-01T00:00:00Z"}
-    assert levels(measured("8867-4", 140), **subject) == ["no abnormal heart rate"]
-
-
-def test_an_age_of_an_unknown_kind_is_not_an_adults():
-    when = {"gestationalAge": {"weeks": 33}}
-    [said] = levels(measured("8867-4", 140), timeAtLastEncounter=when)
-    assert said.startswith("rule out")
-
-
-def test_an_earlier_measurement_is_past_and_is_judged_by_the_age_then():
-    at_birth = measured("8867-4", 140, when=age("P2D"))
-    assert levels(at_birth, timeAtLastEncounter=age("P30Y")) == ["history of normal heart rate"]
-    pulses = (
-        measured("8867-4", rate, when={"timestamp": f"2021-05-{day}T00:00:00Z"})
-        for rate, day in ((70, 15), (110, 14))
-    )
-    assert levels(*pulses) == ["no abnormal heart rate", "history of high heart rate"]
+def worded(label, code=""):
+    result = {"id": code, "label": label}
+    return {"assay": {"label": "Culture"}, "value": {"ontologyClass": result}}
 
 
 @pytest.mark.parametrize(
     ("test", "said"),
     [
-        (measured("2532-0", 400, "UCUM:U/L", referenceRange={"high": 480}), "no abnormal LDH"),
-        (measured("1-1", 7, referenceRange={"low": 1, "high": 5}), "high The test"),
         (measured("26515-7", 90_000, "UO:0000316", "cells per microliter"), "low platelets"),
         (measured("2345-7", 200, "UCUM:mg.dL-1"), "high glucose"),
         (measured("8462-4", 99, "NCIT:C49670", "Millimeter of Mercury"), "high diastolic"),
+        (worded("Negative Finding"), "no Culture"),
+        (worded("Negative (qualifier value)"), "no Culture"),
+        (worded("No growth"), "no Culture"),
     ],
 )
-def test_a_packets_own_range_and_the_standards_units_are_read(test, said):
+def test_the_standards_units_and_negative_results_are_read(test, said):
     assert levels(test)[0].startswith(said)
+
+
+def test_a_packet_gives_the_findings_that_stored_cases_and_answers_have():
+    """These are release 0.7.0's. Calibrations and confirmations rest on them."""
+    tests = [
+        worded("Grade 2"),
+        worded("Within Reference Range"),
+        worded("Present") | {"timeObserved": age("P2Y")},
+        measured("8867-4", 140, when=age("P2D"), referenceRange={"low": 90, "high": 180}),
+    ]
+    assert asked(packet(measurements=tests, subject={"timeAtLastEncounter": age("P30Y")})) == (
+        Finding("30 year old"),
+        Finding("Culture Grade 2"),
+        Finding("Culture Within Reference Range"),
+        Finding("Culture Present"),
+        Finding("The test", "present", "LOINC:8867-4", 140, "/min"),
+    )
 
 
 @pytest.mark.parametrize(
     ("body", "cause"),
     [
         (packet(TALL, phenotypic_features=[TALL]), "camel case"),
-        (packet(TALL, subject={"time_at_last_encounter": age("P1M")}), "camel case"),
         (packet(TALL, subject={"sex": "female"}), "subject.sex"),
         (packet(TALL, interpretations=[{"progressStatus": "in progress"}]), "progressStatus"),
         (packet(TALL | {"negated": True}), "version 1"),

@@ -17,6 +17,8 @@ from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from concordance.reading.by_chunk import ByChunk
 from concordance.reading.by_rules import (
     PACKED_TERMS,
@@ -58,6 +60,11 @@ _NON = struct.pack("<I", term_of("non"))
 _LINE_BREAK = re.compile(ESCAPED_NEWLINE + r"|_x000[AD]_|\\\.br\\|\\par\b|\{\\rtf1")
 # A heading reaches to a blank line. A list with bullets ends as surely at a line that has none.
 _END_OF_LIST = re.compile(r"(?m)^[ \t]{0,8}(?:☐|[-•*] ).*\n(?=[A-Z])")
+# A Phenopacket's finding ends in its result, if that is not one of the plain words.
+_NEGATIVE_RESULTS = (
+    *(f" {each} (qualifier value)" for each in ("negative", "absent", "not detected")),
+    *(" negative finding", " no growth"),
+)
 _TERMS = ByChunk(lambda words: b"".join(map(PACKED_TERMS.__getitem__, words.split())))
 
 
@@ -74,13 +81,13 @@ class Read(NamedTuple):
 
 
 def read_question(question: str, reader: str = READER) -> Read:
-    """Findings that were given as data are taken as they are, but that values get their levels."""
+    """Findings that were given as data are taken as they are, but for their results and values."""
     reader = reader.removesuffix(OF_REFERENCE)
     if given := findings_given(question):
         count = findings_within_limit(given, len(question))
         findings, unread = given[:count], [each.words for each in given[count:]]
         if reader == READER:
-            sure, unsure = with_sure_levels(findings)
+            sure, unsure = with_sure_levels([*map(_with_its_result, findings)])
             return Read(_once_each(sure), [*unsure, *unread])
         return Read(findings if reader == BY_NODES else with_levels(findings), unread)
     if reader == BY_NODES:
@@ -104,6 +111,13 @@ def unreadable_in(question: str) -> tuple[str, ...]:
     """What both readers leave out of a text for its language or signs. For most, this is quick."""
     text, foreign = _split_foreign(question)
     return *foreign, *(split_unread(text)[1] if may_be_unclear(text) else ())
+
+
+def _with_its_result(finding: Finding) -> Finding:
+    if finding.mark != "present" or not (text := finding.text.lower()).endswith(_NEGATIVE_RESULTS):
+        return finding
+    result = next(filter(text.endswith, _NEGATIVE_RESULTS))
+    return replace(finding, text=finding.text[: -len(result)], mark="absent", past=False)
 
 
 def _once_each(findings: list[Finding]) -> list[Finding]:

@@ -23,15 +23,15 @@ IN_SNOMED = {
     Result.PRESENT: "52101004 10828004 260373001 373066001",
     Result.ABSENT: "2667000 260385009 260415000 373067005",
 }
-WORDS = {
+WORDS = {  # frozen, since Phenopackets are converted by it
     word: result
     for result, words in {
         Result.PRESENT: "present, positive, detected, reactive, yes, pos, mild, moderate, severe",
         Result.ABSENT: "absent, negative, not detected, non-reactive, nonreactive, no, none, neg",
-        Result.HIGH: "high, critical high, above reference range",
-        Result.LOW: "low, critical low, below reference range",
+        Result.HIGH: "high, critical high",
+        Result.LOW: "low, critical low",
         Result.ABNORMAL: "abnormal, critical abnormal",
-        Result.NORMAL: "normal, within reference range, within normal limits",
+        Result.NORMAL: "normal",
         Result.NONE: "pending, not done, not performed, not examined, not tested, not assessed",
         Result.UNCLEAR: "unknown, indeterminate, equivocal, inconclusive, invalid",
     }.items()

@@ -10,17 +10,9 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
-from concordance.reading.findings import Finding, Mark
+from concordance.reading.findings import Finding
 from concordance.reading.values.ages import patient_in
-from concordance.reading.values.levels import (
-    BY_LOINC,
-    SCORED_AS,
-    Level,
-    Value,
-    Verdict,
-    level_within,
-    verdict_on,
-)
+from concordance.reading.values.levels import BY_LOINC, SCORED_AS, Level, Value, verdict_on
 from concordance.reading.values.mentions import may_mention, mentions_in, value_named
 from concordance.reading.values.people import Person, is_age, person_in, with_plain_ages
 from concordance.reading.values.results import as_measured, may_have_results, results_in
@@ -31,8 +23,6 @@ _LOINC = re.compile(r"(?i)(?:loinc:|http://loinc\.org[|/])?(\d{1,6}-\d)")
 _DIGIT = re.compile(r"\d")
 _EDGES = " ,;:.()[]-"
 _ONLY_LINKS = re.compile(r"(?i)(?:(?:with|an?|the|his|her|shows?|showed|has|had|is|was)\b ?)*")
-
-Ends = tuple[float, float]
 
 
 class SetAside:
@@ -136,21 +126,9 @@ def _values_in(text: str) -> Sequence[Value] | None:
     return found.values if found and found.written == text else None
 
 
-def level_of(finding: Finding, person: Person, own_range: Ends | None) -> Finding | None:
-    """For a value that comes with a range or an age of its own. None if it has no sure level."""
-    if given := _values_of(finding):
-        checked = _checked(given[0], finding, own_range)
-        return next(iter(at_their_levels(finding, checked, person)), None)
-    if not own_range or finding.value is None:
-        return None
-    verdict = Verdict(finding.text, level_within(finding.value, *own_range))
-    mark: Mark = "absent" if verdict.level is Level.NORMAL and not finding.past else "present"
-    return Finding(verdict.words(is_now=not finding.past), mark, past=finding.past)
-
-
-def _checked(value: Value, finding: Finding, own_range: Ends | None = None) -> Sequence[Value]:
+def _checked(value: Value, finding: Finding) -> Sequence[Value]:
     name = "total" if _LOINC.fullmatch(finding.code or "") else finding.text.lower()
-    found = as_measured(value.quantity, value.number, value.unit, own_range, name)
+    found = as_measured(value.quantity, value.number, value.unit, name=name)
     return [found._replace(said=value.said)] if found else []
 
 
