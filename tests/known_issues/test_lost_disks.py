@@ -20,3 +20,17 @@ async def test_a_lone_hub_whose_nodes_are_short_of_room_loses_no_replies_with_it
     assert await b.held() == set().union(*given)
     with the_fault():
         assert any([await hub.audit.entries.find(*given[-1]) for hub in (a, b, c)])
+
+
+@known("no hub copies replies again")
+@story()
+async def test_replies_outlast_disks_that_are_lost_one_at_a_time(*hubs):
+    given = await ask(hubs[0])
+    await asyncio.sleep(10)
+    assert any([await hub.audit.entries.find(*given) for hub in hubs])
+    for hub in hubs:
+        await hub.restart(wipe=True)
+        await asyncio.sleep(120)
+    assert await hubs[0].held() == given
+    with the_fault():
+        assert any([await hub.audit.entries.find(*given) for hub in hubs])

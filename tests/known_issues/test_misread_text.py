@@ -73,3 +73,10 @@ def test_a_value_in_a_note_gets_a_level_only_if_it_is_accounted_for():
     assert read_notes(Reader(term_of), ["WBC 2.1 (4.0-11.0)"])[1]
     with the_fault():
         assert not read_notes(Reader(term_of), ["WBC 2,100 (4.0-11.0)"])[1]
+
+
+@known("with no age, it is an adult's")
+def test_an_infants_usual_pulse_is_not_called_high_where_no_age_is_given():
+    last = read_question("Poor feeding in the incubator, HR 140").findings[-1]
+    with the_fault():
+        assert "high" not in last.text

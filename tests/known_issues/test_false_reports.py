@@ -1,0 +1,90 @@
+"""What hubs and commands say of themselves, where it is not so."""
+
+import asyncio
+import json
+import time
+from unittest import mock
+
+import pytest
+
+from concordance.client.errors import TooManyMissing
+from concordance.epoch.store import DiskError
+from concordance.hub.audit.store import SummaryStore
+from tests.faults.scorers import FACTORY, script
+from tests.hub.test_audit_journal import ask
+from tests.hub.test_audit_summaries import story
+from tests.known_issues.showing import known, the_fault
+from tests.simulation.calls import send
+from tests.simulation.test_proving import pilot as pilot
+from tests.simulation.test_services import add_lists, answers
+
+
+@pytest.mark.simulated
+@pytest.mark.long
+@known("hubs rehearse only the first service, whose replies clear the nodes")
+def test_the_status_shows_that_a_second_service_refuses_every_question(make_consortium):
+    consortium = make_consortium(scorer=FACTORY, hubs=1)
+    consortium.first_epoch(deadline_ms=1_000)
+    add_lists(consortium, deadline_ms=150)
+    for name in consortium.nodes[:3]:
+        script(consortium.cluster, name, delay_s=0.3)
+    for _ in range(2):
+        with pytest.raises(TooManyMissing):
+            answers(consortium, "lists", "hub-0")
+        time.sleep(10)
+    status = consortium.cluster.status("hub-0")
+    with the_fault():
+        assert status.refusing or status.budget_in_use or status.alerts
+
+
+@pytest.mark.simulated
+@pytest.mark.long
+@known("it writes a report only if some question got a set")
+def test_evaluate_leaves_no_report_unwritten_in_silence(pilot, tmp_path):
+    cases, report = tmp_path / "live.jsonl", tmp_path / "report.html"
+    rows = (json.dumps({"question": e.question, "answer": e.answer}) for e in pilot.live[:9])
+    cases.write_text("\n".join(rows))
+    done = pilot.command("evaluate", cases, "--accept-unproven", "--report", report)
+    with the_fault():
+        assert report.exists() or "report" in done.stdout + done.stderr
+
+
+@pytest.mark.simulated
+@pytest.mark.long
+@known("an entry's `listed` is not checked")
+def test_a_malformed_entry_is_refused_as_the_callers_fault(consortium):
+    answer_id = consortium.ask("hub-0").answer_id
+    status, entry = send(consortium, "hub-0", "GET", f"/v1/answers/{answer_id}")
+    assert status == 200
+    status, _ = send(consortium, "hub-0", "POST", "/v1/explanations", entry | {"listed": [10**6]})
+    for process in consortium.cluster.processes.values():
+        process.log.write_text("")  # or the fault's traceback would fail the clean-up
+    with the_fault():
+        assert 400 <= status < 500
+
+
+@known("only a later page that is copied from another hub clears it")
+@story()
+async def test_a_full_disks_alert_ends_once_there_is_room(a, b, c):
+    a.fill_disk()
+    await ask(a)
+    await asyncio.sleep(4)
+    assert "full" in a.audit.alert
+    a.fill_disk(False)
+    given = await ask(a)
+    await asyncio.sleep(120)
+    assert given <= await a.held()
+    with the_fault():
+        assert not a.audit.alert
+
+
+@known("`MemoryError` is among the errors that a damaged value can raise")
+def test_running_out_of_memory_is_not_called_damage(tmp_path):
+    with (
+        mock.patch("sqlite3.connect", side_effect=MemoryError),
+        pytest.raises((DiskError, MemoryError)) as raised,
+        SummaryStore(tmp_path, tmp_path)._reading(),
+    ):
+        pass
+    with the_fault():
+        assert "is damaged" not in str(raised.value)
