@@ -39,6 +39,16 @@ each of the first four, I mended the kinds of error that it showed. I wrote all 
 
 So the target of 85% right is met, and that of 1% wrong is not shown. A few more kinds of doubt were added after the last file. After tuning, the tester's file has 1 wrong of 470.
 
+A second tester then wrote 120 snippets before reading the reader's code, though after the manual, and ran each reader once through a real hub.
+These figures are of the reader before [its cues were mended](bugs/cues-reached-too-far.md), which changed none of those snippets' readings.
+
+| 234 checks | Right | Flagged | Left as plain words | Wrong in silence |
+|---|---|---|---|---|
+| `findings-2` | 224, 95.7% | 4, 1.7% | 2, 0.9% | **4, 1.7%** |
+| 0.7.0 | 209, 89.3% | 3, 1.3% | 6, 2.6% | 16, 6.8% |
+
+That misses the target of 1%, on a small sample. Aimed probes then found four kinds of wrong mark that 0.7.0 did not make, which are not in these shares.
+
 ## What failed
 
 - **"Present" is still the default for unknown words.** The second file showed it: `Rash has disappeared`, `Boss has TB`, `Zero fevers`.

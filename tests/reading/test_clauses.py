@@ -52,7 +52,22 @@ READINGS = {
     "°guarding, soft": "soft | {°guarding}",
     "Febrile yesterday but not today": "{Febrile yesterday, not today}",
     "Rash: not assessed. Fever: no": "-Fever | {Rash: not assessed}",
+    # A cue that trails a name does not reach what follows.
+    "HIV-negative 34 year old with fever": "-HIV | 34 year old with fever",
+    "CT negative on admission with new headache": "-CT on admission | new headache",
+    "Seizure free for 2 years with headaches": "-Seizure for 2 years | headaches",
+    "Pain resolved with paracetamol": "<Pain | paracetamol",
+    "Asthma in mother with wheeze": "@Asthma | {wheeze}",
+    "Troponin negative after chest pain": "{Troponin negative after chest pain}",
+    "Fever after MMR vaccine with rash": "Fever | ?MMR vaccine | rash",
+    "Diarrhoea on malaria prophylaxis": "Diarrhoea | ?malaria prophylaxis",
+    "Denies rash after vaccine, cough": "-rash after vaccine | -cough",
+    "No fever after vaccination": "-fever after vaccination",
     # Other people
+    "Husband witnessed seizure and tongue biting": "seizure | tongue biting",
+    "Wife found him unresponsive": "him unresponsive",
+    "Wife filmed twitching and drooling": "{Wife filmed twitching} | {drooling}",
+    "Father died of stroke": "@died of stroke",
     "Seizures. No family history of seizures": "Seizures | @no seizures",
     "Mother does not have seizures": "@no seizures",
     "no neuropathy, FH+ ataxia": "-neuropathy | @ataxia",
@@ -65,6 +80,12 @@ READINGS = {
     "h/o pancreatitis, pain since last night": "<pancreatitis | pain since last night",
     "History of asthma, wheeze": "<asthma | {wheeze}",
     "Diarrhoea has settled. Baby stopped feeding": "<Diarrhoea | Baby stopped feeding",
+    "Developed jaundice 3 weeks ago": "Developed jaundice 3 weeks ago",
+    "Rash appeared last week": "Rash appeared last week",
+    "Noticed a lump in 2015": "{Noticed a lump in 2015}",
+    "Developed fever and rash 3 weeks ago": "Developed fever | {rash 3 weeks ago}",
+    "Fever and rash 2 weeks ago, persisting": "Fever | rash 2 weeks ago | persisting",
+    "Fever 2 weeks ago, persistent cough": "<Fever 2 weeks ago | persistent cough",
     "?Marfan, tall": "?Marfan | tall",
     "r/o Legius, freckling": "?Legius | {freckling}",
     "Return to us if he has fever or rash": "Return to us | ?he has fever | ?rash",
@@ -141,4 +162,4 @@ def test_the_reader_is_frozen():
     readings = [(each[:2], packed(each.findings)) for each in map(read_question, texts)]
     digest = hashlib.sha256(msgspec.json.encode([readings, lexicon().cues]))
     digest.update(repr(TESTS).encode())
-    assert (READER, digest.hexdigest()[:16]) == ("findings-2", "718dac2bf88d0b08")
+    assert (READER, digest.hexdigest()[:16]) == ("findings-2", "fde8411e0aa2515c")

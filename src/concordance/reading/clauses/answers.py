@@ -1,5 +1,7 @@
 """Gives the cues that act backwards to the pieces before them."""
 
+import re
+
 from concordance.reading.clauses import lexicon as is_
 from concordance.reading.clauses.joints import (
     AND,
@@ -33,6 +35,12 @@ _AS_ANSWERS = {
 }
 _AS_HEADINGS = {is_.IS_ABSENT: is_.DENIES, is_.IS_PRESENT: is_.PLUS, is_.IS_OVER: is_.PREVIOUS}
 _LETTERS = {"y": is_.IS_PRESENT, "n": is_.IS_ABSENT}
+_GOES_ON = re.compile(
+    r"(?i)(?:(?:it|this|which|is|has|been|now|still|getting|gradually|slowly) )*"
+    r"(?:persist\w*|ongoing|continu(?:es|ed|ing)|wors\w+|growing|spreading|unresolved|"
+    r"(?<=still )(?:there|present)|not (?:resolv|settl|improv)\w+)(?: (?:ever )?since(?: then)?)?"
+)
+_LONGEST_LIST = 8  # pieces that are looked back over, which bounds the work
 _LONGEST_GUESS = 3  # words
 
 
@@ -42,6 +50,8 @@ def with_answers(joints: list[int], pieces: list[Piece]) -> tuple[list[int], lis
     for at, piece in enumerate(pieces):
         joint, after = joints[at], joints[at + 1]
         has_heading = has_heading and not joint & _ENDS
+        if piece.says & is_.THEN:
+            piece = _with_its_time(joints, pieces, at)
         if piece.says & _IS_PLAIN == is_.NAMED and not (joint | after) & (COLON | DASH | QUERY):
             new_joints.append(joint)
             new.append(piece)
@@ -82,6 +92,19 @@ def with_answers(joints: list[int], pieces: list[Piece]) -> tuple[list[int], lis
 
 def _with(piece: Piece, more: int) -> Piece:
     return Piece(piece.name, piece.says | more, piece.written)
+
+
+def _with_its_time(joints: list[int], pieces: list[Piece], at: int) -> Piece:
+    """An earlier time does not make past what goes on, nor surely what only arose then."""
+    piece = pieces[at]
+    if any(_GOES_ON.fullmatch(each.written) for each in pieces[at + 1 : at + 2]):
+        return piece._replace(says=piece.says & ~is_.THEN)
+    for place in range(at, max(at - _LONGEST_LIST, 0), -1):
+        if pieces[place].says & is_.LEADS or joints[place] & _ENDS:
+            break
+        if pieces[place - 1].says & is_.AROSE:  # "developed fever and rash a week ago"
+            return _with(piece, is_.DOUBT)
+    return piece
 
 
 def _is_some_history(piece: Piece) -> bool:

@@ -29,6 +29,8 @@ DOUBT, VALUE, NAMED, VERB_FIRST, DANGLES = (1 << each for each in range(36, 41))
 ADVICE, CONDITION = 1 << 41, 1 << 42  # as in "return to us" and "if"
 STATES = 1 << 43  # it says how or when something is, so it is no mere name
 AWAITS = 1 << 44  # a cue that acts only on a bare name
+GUARDS = 1 << 45  # it has one of `MEASURES` after a finding, as in "fever after MMR vaccine"
+AROSE = 1 << 46  # its time is when it began, and it may have ended since
 
 DENIAL, SOUGHT = DENIES | NO | NOT | MINUS, SEEKS | RULES_OUT | GUESSES
 PAST, RELATIVE = HISTORY | PREVIOUS, FAMILY | KIN
@@ -92,6 +94,10 @@ _SYMPTOM = (
     "fever|fevers|cough|rash|pain|pains|headache|nausea|vomiting|diarrhea|diarrhoea|dyspnea|"
     "dyspnoea|wheeze|chills|rigors|edema|oedema|swelling|jaundice|tenderness"
 )
+MEASURES = (  # against a condition that the patient need not have
+    "vaccine|vaccines|vaccination|immunization|immunisation|jab|booster|prophylaxis|"
+    "precautions|screen|screening|workup|work-up|risk"
+)
 _BEING = "is|was|has|had|been|being|be|does|did|remains|remained|seems|appears|looks|came_back"
 
 _CUES = {
@@ -151,9 +157,7 @@ _CUES = {
         {_NOT} |been|yet|yet_been|entirely|completely {_EXCLUDED},
         a possibility|concern, in|on the differential""",
     Cue(trails=IS_SOUGHT, shows=AWAITS): "pending|awaited|ordered|requested|sent|planned",
-    Cue(trails=IS_SOUGHT, is_name=True, stays=True): """
-        vaccine|vaccines|vaccination|immunization|immunisation|jab|booster|prophylaxis|
-        precautions|screen|screening|workup|work-up|risk""",
+    Cue(trails=IS_SOUGHT, is_name=True, stays=True): MEASURES,
     # The past
     Cue(HISTORY): f"""
         {_OF_NOTE} |past|previous|prior|remote|personal |medical|surgical {_HX} {_FOR},
@@ -193,10 +197,14 @@ _CUES = {
         {_SOME} {_SPAN} {_HX} |of, #t|#a|recent|short|long|brief {_HX} |of""",
     Cue(REPORT, shows=SPEAKS): """
         c/o|complains|complained|complaining|reports|endorses|endorsed|admits|describes|described,
-        endorse|complain|states|says|said|notes|noticed|notices|mentions|thinks|brings""",
+        endorse|complain|states|says|said|notes|notices|mentions|thinks|brings""",
     Cue(REPORT): "#k |is|was|are|were worried|concerned |about|that|by",
     Cue(REPORT, shows=SPEAKS, stays=True): "report",
-    Cue(REPORT, shows=VERB, stays=True): "developed|develops",
+    Cue(REPORT, shows=SPEAKS | AROSE): "noticed",
+    Cue(REPORT, shows=VERB | AROSE, stays=True): "developed|develops",
+    Cue(shows=VERB | AROSE, is_name=True): "became|becomes",
+    Cue(shows=AROSE, is_name=True): """
+        appeared|arose|emerged|erupted|commenced|recurred, came on, first noted|seen|felt|found""",
     Cue(PLUS): "⊕→|positives, positive|pos|+ve|significant|notable|remarkable for",
     Cue(PLUS, IS_PRESENT): "+|⊕|yes",
     Cue(PLUS, IS_PRESENT, stays=True): "positive|pos|+ve",
@@ -227,7 +235,7 @@ _CUES = {
     Cue(shows=ALL): "all|both",
     Cue(shows=VERB, is_name=True): """
         feels|felt|shows|showed|reveals|revealed|demonstrates|demonstrated|gets|got|keeps|takes|
-        smokes|drinks|lives|works|uses|needs|became|becomes|hurts|smells|died|wakes|woke|
+        smokes|drinks|lives|works|uses|needs|hurts|smells|died|wakes|woke|
         can|cannot|can't|won't|unable""",
     Cue(shows=ASSERTS, is_name=True): f"""
         some|mild|mildly|slight|slightly|very|quite|really|still|just|only|markedly|terrible|awful|

@@ -24,6 +24,20 @@ _OF_THE_PATIENT = re.compile(
     r"\w+ly|now|also|still|then|since|has|have|had|do|does|did|to|not|never|\w+n't|will|would|may|"
     r"\w+ing|\w+sion|\w+day|ago|night|can|could|should|why|what|how|when|where"
 )
+# After a relative, a verb says that they saw the patient's finding, or that it is their own.
+_WITNESSES = re.compile(
+    r"(?:witness(?:e[sd])?|observe[sd]?|noted|reported|describe|recall(?:s|ed)?|mentioned|stated)"
+    r"(?! (?:to|as|by|with)\b)\b|(?:found|finds|saw|sees|heard|hears|brought) (?:him|them)\b"
+)
+_MAY_WITNESS = re.compile(
+    r"(?!died|diagnosed|deceased|passed|suffered|(?:un)?affected|treated|tested|aged|infected)"
+    r"(?:\w{2,}[^e\W]ed|found|finds|saw|seen|sees|heard|hears|brought|took|caught|told|thought)\b"
+    r"|\w+ (?:him|them)\b"
+)
+_LINK = r" (?:after|following|post|since|on|at|during|from|before|with|for) "
+_BEFORE_A_MEASURE = re.compile(rf"(?i)(.*\S){_LINK}(.*\b(?:{is_.MEASURES})\b.*)")
+_NOT_LONG_AGO = re.compile(r"(?i)(?<![a-z])(?:weeks?|wks?|months?|mos?|mths?)\b")
+_CLOSES = is_.IS_ABSENT | is_.IS_OVER | is_.IS_SOUGHT | is_.IS_KIN | is_.GUARDS
 _EDGES = " \t\"'“”#_~"
 _LONGEST_NAME = 3  # words, beyond which it is not bare
 
@@ -54,6 +68,8 @@ class _Growing:
                 says |= is_.DOUBT * (not self._ends_in_link())  # "no rash abdomen soft"
             elif cue.shows & is_.VERB and cue.is_name and says & is_.NAMED:
                 says |= is_.DOUBT * bool(says & is_.STANCE & ~is_.NOT)  # "to rule out PE showed"
+            if cue.shows & is_.SYMPTOM and says & _CLOSES:
+                says |= is_.DOUBT  # "troponin negative after chest pain"
             self.words.append(written)
             says |= cue.shows
         if cue.is_name:
@@ -131,6 +147,8 @@ def _piece(words: str, says: int, written: str) -> Piece:
         says |= is_.QUALIFIED
     if says & is_.THEN and says & is_.LATELY:
         says = says & ~is_.THEN if says & is_.ONSET else says | is_.DOUBT
+    elif says & is_.THEN and says & is_.AROSE and not says & (is_.FRAME | is_.IS_OVER):
+        says = says & ~is_.THEN if _NOT_LONG_AGO.search(name) else says | is_.DOUBT
     if written.lower().endswith((" of", " for", " following", " symptoms")):
         says |= is_.DANGLES
     return Piece(name, says, written)
@@ -162,6 +180,16 @@ def _cut_at_cues(phrases: list[tuple[Cue, str]]) -> tuple[Piece, ...]:
     for at, (cue, written) in enumerate(phrases):
         after = phrases[at + 1][0] if at + 1 < len(phrases) else None
         is_named = own.says & (is_.NAMED | is_.VALUE)
+        if own.says & _CLOSES and _starts_anew(phrases[at : at + 2]):
+            is_unsure = own.says & (is_.STANCE | is_.FRAME | is_.IS_KIN | is_.THEN | is_.DOUBT)
+            own, last = cut(), WORD
+            own.says, is_named = is_.DOUBT * bool(is_unsure), 0
+            if not cue.shows & is_.LATELY:
+                continue
+        if own.says & is_.KIN and not is_named:
+            cue = _after_relative(cue, "".join(each for _, each in phrases[at : at + 2]))
+        elif cue.trails and cue.is_name and _BEFORE_A_MEASURE.match("".join(own.words) + written):
+            cue = Cue(shows=is_.GUARDS, is_name=True)
         if cue.shows & is_.CONDITION:  # "worse if he coughs" is a finding
             is_advice = own.says & is_.ADVICE or (at and after and after.shows & is_.SYMPTOM)
             is_supposed = not (at or (after and after.leads & is_.PATIENT))
@@ -226,6 +254,21 @@ def _cut_at_cues(phrases: list[tuple[Cue, str]]) -> tuple[Piece, ...]:
     return tuple(part for each in kept for part in _parted(each))
 
 
+def _starts_anew(ahead: list[tuple[Cue, str]]) -> bool:
+    """Whether "with" or an age comes next. A trailing cue says nothing of what follows."""
+    words = [written.strip().lower() for _, written in ahead]
+    return words[0] in ("with", "w/") or bool(ahead[0][0].shows & is_.LATELY and "old" in words)
+
+
+def _after_relative(cue: Cue, ahead: str) -> Cue:
+    """A verb that is not known to make the finding theirs or the patient's leaves it in doubt."""
+    if cue.leads:
+        return cue
+    if _WITNESSES.match(ahead := ahead.strip().lower()):
+        return Cue(is_.REPORT, shows=is_.SPEAKS)
+    return Cue(shows=is_.DOUBT, is_name=True) if _MAY_WITNESS.match(ahead) else cue
+
+
 def _is_subject(after: Cue | None) -> bool:
     """Whether a relative who is named before this may have what follows."""
     return bool(after and (after.leads or after.shows & (is_.VERB | is_.QUALIFIED)))
@@ -255,8 +298,13 @@ def _join_state(own: _Growing, cue: Cue, rest: list[tuple[Cue, str]]) -> bool:
 def _parted(piece: Piece) -> Iterator[Piece]:
     """A trailing cue reaches back to "with". A denial reaches only a bare name, or its subject."""
     name, says, written = piece
-    if not says & (is_.IS_ABSENT | is_.IS_OVER | is_.IS_SOUGHT | is_.IS_KIN | is_.THEN):
+    if not says & (_CLOSES | is_.THEN):
         yield piece
+        return
+    is_plain = not says & (is_.STANCE | is_.FRAME | is_.TRAILS & _CLOSES | is_.THEN | is_.DOUBT)
+    if is_plain and (parts := _BEFORE_A_MEASURE.match(name)):
+        yield Piece(parts[1], says, written)
+        yield Piece(parts[2], is_.IS_SOUGHT | is_.NAMED | is_.GUARDS, parts[2])
         return
     head, link, tail = name.partition(" with ")
     if link and not says & (is_.STANCE | is_.FRAME | is_.THEN) and " with " in written:

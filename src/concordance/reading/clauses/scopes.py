@@ -181,6 +181,7 @@ class _Walk:
             is_firm = frame & is_.HISTORY or (frame & is_.RELATIVE and is_first)
             if not stance or (frame & is_.RELATIVE and not is_bare_cue):
                 self.frame = self._listing(frame, bool(is_firm), at)
+                self.frame.last = "unsure" if frame & is_.KIN and says & is_.DOUBT else "in"
             elif is_bare_cue and self.pieces[at + 1 : at + 2]:  # "no PMH except gout"
                 is_excepted = (
                     self.pieces[at + 1].says & is_.WHICH and not self.pieces[at + 1].says & is_.VERB
@@ -225,6 +226,8 @@ class _Walk:
     def _stance_reach(self, scope: _Scope, at: int, joint: int, says: int) -> _Reach:
         if says & is_.VALUE:
             return "out"
+        if says & is_.GUARDS and not joint:  # it is the end of the item before
+            return scope.last
         if joint & OR and not says & (is_.PATIENT | is_.PRONOUN | is_.COMPLAINT | is_.KIN):
             return scope.last
         if scope.kind & is_.SEEKS and not (joint & BUT or says & (is_.COMPLAINT | is_.TURN)):
