@@ -452,20 +452,21 @@ def test_a_card_never_claims_more_than_the_answer():
     with_service(test)
 
 
-def test_other_cards_come_while_long_charts_are_read(monkeypatch):
+@pytest.mark.parametrize(("shorter", "longer"), [(1, 300), (250, 600)])
+def test_other_cards_come_while_long_charts_are_read(monkeypatch, shorter, longer):
     began, may_end = threading.Event(), threading.Event()
 
     def slowly(prefetch, *more, **settings):
-        if len(prefetch["findings"]["entry"]) > 1:
+        if len(prefetch["findings"]["entry"]) > shorter:
             began.set()
             assert may_end.wait(10), "the short chart was held up"
         return worded(prefetch, *more, **settings)
 
     async def test(ehr, cards, hubs):
-        long = [asyncio.create_task(cards(bundle_of(*[{}] * 300))) for _ in range(3)]
+        long = [asyncio.create_task(cards(bundle_of(*[{}] * longer))) for _ in range(3)]
         while not began.is_set():
             await asyncio.sleep(0.01)
-        short = await cards(bundle_of({}))
+        short = await cards(bundle_of(*[{}] * shorter))
         may_end.set()
         for [card] in (short, *await asyncio.gather(*long)):
             assert card["summary"] == "Diagnoses to consider: 1"

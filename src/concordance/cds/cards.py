@@ -6,7 +6,7 @@ import ssl
 import string
 from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 from concordance.cds.charts import DAYS, Worded, worded
@@ -21,8 +21,7 @@ from concordance.wire.promises import as_promised
 from concordance.wire.sections import line_in_words, sections_of, sections_outside
 
 _MOST_LEADS = 20
-_LONG_CHART = 200  # entries. Such charts are read one at a time, and others don't wait for them.
-_reader_of_long_charts = ThreadPoolExecutor(1)
+_LONG_CHART = 200  # entries
 WAIT_S = 1.5  # the chart is opening, and the client alone would try paused hubs for 10 s
 UNREAD = "Concordance could not read this patient's findings"
 
@@ -144,6 +143,12 @@ def _not_excluded(conditions: list[NotExcluded]) -> list[object]:
     ]
 
 
+@cache
+def _reader_of(doublings: int) -> ThreadPoolExecutor | None:
+    """Long charts are read in turn, but none waits for one of over twice its length."""
+    return ThreadPoolExecutor(1) if doublings else None
+
+
 async def cards_for(
     client: AsyncClient,
     hook: Json,
@@ -155,9 +160,9 @@ async def cards_for(
     """One card, or none for a chart with no recent finding. Raises `NoFindings`."""
     try:
         prefetch = await whole_prefetch(hook, days, wait_s, tls)
-        is_long = len(prefetch["findings"].get("entry", ())) > _LONG_CHART
+        length = len(prefetch["findings"].get("entry", ()))
         chart = await asyncio.get_running_loop().run_in_executor(
-            _reader_of_long_charts if is_long else None,
+            _reader_of((length // _LONG_CHART).bit_length()),
             partial(worded, prefetch, days, None, patient_of(hook), client.profile.service),
         )
     except UnreadableChart as cause:
