@@ -227,14 +227,16 @@ def test_a_preparation_that_fails_is_tried_again(monkeypatch, caplog):
         def for_catalogue(self, conditions):
             ranker = super().for_catalogue(conditions)
             if self.preparations < 3:
-                raise ConnectionRefusedError
+                raise ConnectionRefusedError("a note".upper())
             return ranker
 
     async def run():
         await Hub(node_with(Unready())).prepare()
 
     asyncio.run(run())
-    assert caplog.text.count("ConnectionRefusedError") == 2
+    failures = [each.exc_info[0] for each in caplog.records if each.exc_info]
+    assert failures == [ConnectionRefusedError] * 2
+    assert not [each for each in caplog.messages if "A NOTE" in each]
 
 
 class Extends(Ranking):

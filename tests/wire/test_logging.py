@@ -14,7 +14,7 @@ from concordance.wire.service import LOG_FORMAT
 from tests.clusters import eventually
 
 PROGRAM = """
-import asyncio, logging, sys
+import asyncio, logging, sys, threading, warnings
 from concordance.wire.service import start_logging
 start_logging()
 name, own = sys.argv[1], logging.getLogger("concordance.hub")
@@ -30,6 +30,10 @@ except Exception:
 async def main():
     asyncio.get_running_loop().call_soon(float, name)
 asyncio.run(main())
+warnings.warn(f"input was truncated: {name}")
+thread = threading.Thread(target=getattr, args=(sys, name))
+thread.start()
+thread.join()
 own.info("going on")
 """
 
@@ -40,6 +44,7 @@ def test_a_log_shows_where_a_library_or_an_error_spoke_but_not_its_words(layout)
     log = subprocess.run(command, capture_output=True, text=True, env=os.environ | settings).stderr
     assert "Okonkwo" not in log
     kept = "library logged", "answering failed", "Traceback", "No space", "ValueError", "going on"
+    kept += "UserWarning at <string>", "AttributeError"
     assert [each for each in kept if each not in log] == []
 
 

@@ -143,8 +143,8 @@ class Catalogues:
         while True:
             try:
                 self._ready[preparation] = await _prepared(scorer, catalogue)
-            except Exception as error:  # a plug-in may raise anything
-                log.error("the scorer could not prepare for a catalogue: %r", error)
+            except Exception:  # a plug-in may raise anything, and its words may quote a note
+                log.exception("the scorer could not prepare for a catalogue")
                 if preparation not in self._failed:
                     self._failed.add(preparation)
                     self._changed()

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import traceback
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -248,7 +249,11 @@ def open_configured(config: NodeConfig, snapshot: Path | None) -> OpenScorer:
     except ConcordanceError:
         raise
     except (Exception, SystemExit) as error:
-        raise ConcordanceError(f"the scorer {factory} did not open: {error!r}") from error
+        place = traceback.extract_tb(error.__traceback__)[-1]  # its words may quote a note
+        cause = repr(error) if isinstance(error, ImportError) else type(error).__name__
+        raise ConcordanceError(
+            f"the scorer {factory} did not open: {cause} at {place.filename}:{place.lineno}"
+        ) from error
     if not isinstance(getattr(scorer, "fingerprint", None), str) or not hasattr(scorer, "score"):
         raise ConcordanceError(f"the scorer {factory} needs a string `fingerprint` and `score`")
     rounding = f"steps up to {support_step}" if support_step > 1 else 1  # as stored epochs have it

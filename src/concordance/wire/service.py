@@ -9,7 +9,10 @@ import os
 import resource
 import signal
 import socket
+import sys
+import threading
 import traceback
+import warnings
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -65,6 +68,18 @@ def start_logging() -> None:
     handler.setFormatter(_JsonLines() if is_json else _Discreet(layout))
     logging.basicConfig(level=logging.WARNING, handlers=[handler])
     logging.getLogger("concordance").setLevel(logging.INFO)
+    # Python would print these itself, with their words.
+    warnings.showwarning = _log_warning
+    threading.excepthook = sys.unraisablehook = _log_uncaught
+
+
+def _log_warning(message: Any, category: type, filename: str, lineno: int, *_: Any) -> None:
+    logging.getLogger(__name__).warning("%s at %s:%d", category.__name__, filename, lineno)
+
+
+def _log_uncaught(details: Any) -> None:
+    if details.exc_type is not SystemExit:
+        logging.getLogger(__name__).error("an error was not caught", exc_info=details.exc_value)
 
 
 def raise_descriptor_limit() -> None:
