@@ -12,12 +12,16 @@ EXTENSIONS = "http://hl7.org/fhir/StructureDefinition/patient-"
 RECORD = {
     "resourceType": "Patient",
     "id": "ab12cd341",
-    "name": [{"family": "Okonkwo", "given": ["Adaeze"]}],
+    "name": [{"family": "Okonkwo", "given": ["Adaeze", "Chioma"]}],
     "telecom": [{"value": "+44 7700 900123"}, {"value": "(0113) 496 0871 ext. 2"}],
-    "address": [{"city": "Little Snoring", "district": "Norfolk"}],
+    "address": [
+        {"city": "Little Snoring", "district": "Norfolk"},
+        {"line": ["14 Larkspur Avenue"], "city": "Ely"},
+    ],
     "extension": [
         {"url": EXTENSIONS + "mothersMaidenName", "valueString": "Quill"},
         {"url": EXTENSIONS + "birthPlace", "valueAddress": {"city": "Enugu"}},
+        {"url": "birth", "extension": [{"url": "place", "valueAddress": {"city": "Timbuktu"}}]},
     ],
 }
 FINDINGS = "Fever and cough. Pressure 120 over 80."
@@ -36,6 +40,12 @@ FINDINGS = "Fever and cough. Pressure 120 over 80."
         "Flew in from Enugu.",
         "Lodges with Quill.",
         "Saw OkonkwoAdaeze today.",
+        "Saw AdaezeChiomaOkonkwo today.",
+        "Saw AOkonkwo today.",
+        "Logs in as okonkwo77.",
+        "Lives in Ely.",
+        "Fell in Larkspur Avenue.",
+        "Born in Timbuktu.",
     ],
 )
 def test_i7_a_sentence_with_a_detail_of_the_record_is_dropped(sentence):

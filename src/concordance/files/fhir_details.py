@@ -31,7 +31,7 @@ def details_of(patient: Patient) -> Details:
     for contact in _objects(contacts):
         names.append(contact.get("name"))
         places += [contact.get("telecom"), contact.get("address")]
-    for extension in _objects(extensions):  # such as a place of birth
+    for extension in _extensions(extensions):  # such as a place of birth
         names.append(extension.get("valueHumanName"))
         places += [extension.get("valueContactPoint"), extension.get("valueAddress")]
         if str(extension.get("url")).endswith("mothersMaidenName"):
@@ -40,6 +40,12 @@ def details_of(patient: Patient) -> Details:
     numbers = [each.value for each in patient.identifier]
     phrases = (*_texts(places, _PHRASES), *numbers, *birth)
     return Details(tuple(_texts(names, _NAMES)), phrases, tuple(birth))
+
+
+def _extensions(value: object) -> Iterator[dict[str, object]]:
+    for each in _objects(value):
+        yield each
+        yield from _extensions(each.get("extension"))
 
 
 def _objects(value: object) -> list[dict[str, object]]:

@@ -8,6 +8,9 @@ from concordance.reading.terms.letters import decomposed, unaccented
 
 RUN = re.compile(r"[^\W\d_]+|\d+")
 _FEWEST_IN_A_FACT = 4  # a shorter one may be an age or a dose
+_FEWEST_IN_A_PLACE = 3  # letters, as in "Ely"
+# An address's line, less its number
+_STREET = re.compile(r"\s?\d\S{0,8} (\D{8,80})|(\D{8,80}) \d\S{0,8}")
 _MOST_RUNS = 32  # of letters or of digits, in an id or an address
 _NUMBER = re.compile(r"\d(?:[ ()./-]*\d){6,}")
 _TAIL = 6  # digits of such a number, which stay whatever code for a country or area it is given
@@ -19,9 +22,11 @@ class Facts:
 
     def __init__(self, facts: Iterable[str]) -> None:
         parts = [part for each in facts for part in (each, *re.split("[,\n]", each))]
+        parts += [e[1] or e[2] for e in map(_STREET.fullmatch, parts) if e]
         squeezed = {"".join(runs_of(each)) for each in parts}
         spelt = squeezed | {each.lstrip("0") for each in squeezed}
         self._facts = {each for each in spelt if len(each) >= _FEWEST_IN_A_FACT}
+        self._facts |= {e for e in squeezed if e.isalpha() and len(e) >= _FEWEST_IN_A_PLACE}
         numbers = (number for each in parts for number in _NUMBER.findall(each))
         self._tails = {"".join(runs_of(each))[-_TAIL:] for each in numbers}
 
