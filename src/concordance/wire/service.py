@@ -73,7 +73,9 @@ def start_logging() -> None:
     threading.excepthook = sys.unraisablehook = _log_uncaught
 
 
-def _log_warning(message: Any, category: type, filename: str, lineno: int, *_: Any) -> None:
+def _log_warning(
+    message: Any, category: type, filename: str, lineno: int, file: Any = None, line: Any = None
+) -> None:
     logging.getLogger(__name__).warning("%s at %s:%d", category.__name__, filename, lineno)
 
 
