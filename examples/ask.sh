@@ -4,6 +4,6 @@
 curl --silent --show-error --fail-with-body "$HUB/v1/answers" \
   --header "Authorization: Bearer $TOKEN" \
   --json '{
-    "question": "45-year-old man with tachycardia, syncope and chest tightness for the last 2 weeks",
+    "question": "45-year-old man with a gallop, irregular pulse and ankle edema for 2 weeks. What is the likely cause?",
     "candidates": ["myocarditis", "pericarditis", {"id": "J18", "text": "pneumonia"}]
   }'

@@ -44,9 +44,17 @@ Giving a refused question the next shorter cohort's set would spare it the refus
 A refusal is an endless wait, so 1% more of them would end the main job's p99. Hence the slack of a quarter. A cohort that was cut from
 shorter cases gets none for its first count, since that is where padded short questions land.
 
+## What a tester then found
+
+- **A template supplied the known words.** "71-year-old woman with CODE, CODE for 5 months. What is the likely cause?" had nine, and was covered 0% of the time.
+  My benchmark had coded whole clauses, template and all. A third count leaves out numbers, and words that over a quarter of the cases use. On general hospitals it
+  took refusals from 7 of 20,000 to 10.
+- **199 cases with no scored word crashed the division.** I had dropped the test's case with the form `unread`. They are now in no cohort.
+- **One refusal can end a p99.** In the main job on seed 5531, a hot question is among those few, so 60 of 3,532 are refused.
+
 ## What it costs
 
-A hub now reads a question before the nodes' admission, so one that is shed there has cost its reading. A build reads every case once.
+A hub now reads a question before the nodes' admission, so one that is shed there has cost its reading. A build reads every case once, and a calibration on 10,000 cases went from 20 s to 26.
 A question that is mostly unread no longer has a form of its own, so a plug-in that knows another language gets no question of which the hub reads nothing.
 
 ## What is left

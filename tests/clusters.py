@@ -23,7 +23,9 @@ def labelled(cluster, part="heldout"):
 
 def at_length(question):
     """With words that a workload's cases use, since hubs refuse questions with far fewer."""
-    return f"{question.rstrip('.')}. For 2 days, 3 weeks or 4 months. What is the likely cause?"
+    return (
+        f"{question.rstrip('.')}. Wheals for 2 days, 3 weeks or 4 months. What is the likely cause?"
+    )
 
 
 def calibrate(cluster, questions=500, terse=False, **settings):

@@ -10,6 +10,8 @@
 service of that name bridges the last epoch that had it. If that was pruned, the calibration is refused until the hold is over. For a rule that
 can't be read, the parent's stands in with no member counted, as it already did for a sixth rule.
 
+**What I missed.** A hub that was paused through the service's whole life had never seen it, and took it for long gone. A tester showed that. The hold now begins again whenever a hub skips an epoch.
+
 **An option that lost.** Refusing until the rule can be read would stop mutings, and for good if its file is lost.
 
-**Tests.** Four in `tests/simulation/test_ways_back.py`. **Cost.** Sets hold every candidate for a minute, where a rule used to be dropped.
+**Tests.** Five in `tests/simulation/test_ways_back.py`. **Cost.** Sets hold every candidate for a minute, where a rule used to be dropped.

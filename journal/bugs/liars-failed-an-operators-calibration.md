@@ -23,3 +23,6 @@ outdate a plan. Never giving way was rejected, since an honest night's new snaps
 **Cost.** Liars can still cost a calibration one more start, and 15 s for each service. An honest node that needs much longer than the others to
 prepare a new snapshot is muted, and then taken back. Services share their members' scorers. So once any member has been taken back, a revert of one
 service to before that is still refused if an operator has changed another since, or if it happens during the revert's wait. That was read, and not run.
+
+**A regression, undone.** A calibration that started again gave up on every node that was still preparing. A tester showed that this muted a sound hospital with a new catalogue.
+It now waits as it does at first, so with a new catalogue liars can make it wait twice.

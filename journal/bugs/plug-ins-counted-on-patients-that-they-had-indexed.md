@@ -12,6 +12,9 @@ stand-in service, and were 89.5% and 85.5% with a weaker one.
 when hubs first saw its fingerprint. For an epoch of 0.7.0, a plug-in that has ever changed counts from the next calibration. A service that is made again takes none of the earlier confirmed
 cases. That also covers conditions that its new catalogue may have split.
 
+**What I missed.** I looked back only from an epoch of 0.7.0. But an upgraded hub can calibrate while the nodes still run 0.7.0, as a tester showed, so it now looks back for any plug-in with no time.
+An epoch that was already made in this way serves until the next calibration.
+
 **An option that lost.** Dating a plug-in by its snapshot whenever both change at once would have needed no word from it. But a hospital may well renew both each night.
 
 **Tests.** Four in `tests/hub/test_unsaid_notes.py`.

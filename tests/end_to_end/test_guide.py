@@ -140,7 +140,8 @@ def test_a_shown_case_is_not_secret_once_it_is_reworded_or_its_record_is_lost(cl
         # The backup's guide was frozen before any node saw those, and they teach no other.
         kept = client.calibrate(CalibrationRequest(second, trial=True)).guide
         assert (kept.teaching_cases, kept.secret_cases) == (0, 400)
-        assert client.calibrate(CalibrationRequest(second, add=True)).guide.secret_cases == 667
+        # Lots leave out a third of those, as they did of the first: 533, and six deviations.
+        assert 480 < client.calibrate(CalibrationRequest(second, add=True)).guide.secret_cases < 586
         vouched = CalibrationRequest(labelled(500, 3), new_guide=True, force=True)
         assert client.calibrate(vouched).guide.secret_cases == 267
 

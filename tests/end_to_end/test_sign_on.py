@@ -16,7 +16,7 @@ from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.wire.api import Issuer, TokenRequest
 from tests.charts import bundle_of
-from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually
+from tests.clusters import PATIENT_DEADLINE_MS, calibrate, concordance, eventually, labelled
 from tests.providers import provider, sign_on
 
 
@@ -52,7 +52,7 @@ def outcomes(cluster, token):
     def at(url):
         with Client(Profile([url], token)) as alone:
             try:
-                return alone.ask("fever") and "answered"
+                return alone.ask(labelled(cluster)[0].question) and "answered"
             except errors.Refusal as refusal:
                 return refusal.code
 

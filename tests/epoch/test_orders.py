@@ -604,7 +604,7 @@ def reserve_alone(ledger, floor, reserve=Ledger.reserve):
     ("owner", "step", "stand_in"),
     [
         (OrderPins, "is_behind", False),
-        (Currency, "confirm", lambda self: asyncio.sleep(0, True)),
+        (Currency, "confirm", lambda self, **_: asyncio.sleep(0, True)),
         (Ledger, "reserve", reserve_alone),
         (OrderExchange, "_has_majority", lambda *_: True),
         (currency, "fence", SimpleNamespace(enough=lambda n, sure, k, a: n >= k - a and sure >= a)),

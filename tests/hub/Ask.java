@@ -7,7 +7,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 
 public class Ask {
     public static void main(String[] arguments) throws Exception {
-        var question = "Fever. For 2 days, 3 weeks or 4 months. What is the likely cause?";
+        var question = "Fever. Wheals for 2 days, 3 weeks or 4 months. What is the likely cause?";
         var body = "{\"question\": \"" + question + "\", \"candidates\": [\"a\", \"b\"]}";
         var request = HttpRequest.newBuilder(URI.create(arguments[0] + "/v1/answers"))
             .header("Authorization", "Bearer " + arguments[1]);

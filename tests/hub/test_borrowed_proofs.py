@@ -12,12 +12,16 @@ from msgspec.structs import replace
 from concordance.epoch.bridge import own_rule
 from concordance.epoch.codec import decode_record
 from concordance.epoch.cohorts import cohorts_for
-from concordance.epoch.record import Calibration, Member
+from concordance.epoch.known_words import KnownWords
+from concordance.epoch.record import Calibration, CalibrationQuestion, Member
 from concordance.epoch.rule import EpochRule
 from concordance.epoch.shapes import shape_of
 from concordance.hub.answering.deciding import Examining
 from concordance.hub.answering.proof import lack_of_proof
+from concordance.hub.cases.dividing import with_cohorts
+from concordance.hub.cases.plan import CalibrationPlan
 from concordance.hub.epochs.prepared import PreparedEpoch
+from concordance.hub.refusal import HubRefusal
 from concordance.reading.findings import Finding, as_question
 from concordance.reading.questions import READER, packed, read_question
 from concordance.wire.cohorts import Cohort
@@ -141,4 +145,30 @@ def test_a_refusal_shows_no_word_of_fewer_than_five_cases(users, is_known):
     ]
     calibration = replace(stored, cutoff=tuple(cutoff))
     record = record_for(calibration, cohorts=cohorts_for([e.asked for e in cutoff], 199))
-    assert EpochRule(record, calibration).known.lacking("quokka", 0) == (is_known, is_known)
+    assert EpochRule(record, calibration).known.lacking("quokka", 0) == (is_known,) * 3
+
+
+def test_p1_a_template_with_unknown_codes_or_no_finding_has_too_few_known_words():
+    dice, signs = random.Random(0), [f"sign{n}" for n in range(60)]
+
+    def asked(found):
+        told = f"{dice.randrange(20, 40)}-year-old woman with {', '.join(found)} for 5 months"
+        return f"{told}. What is the likely cause?"
+
+    cases = [CalibrationQuestion(asked(dice.sample(signs, 3)), (), 0) for _ in range(300)]
+    known = KnownWords(cases, cohorts_for(cases, 199), READER)
+    assert not known.lacking(asked(signs[:3]), 0)
+    for found in ["ICD10:R7795", "ICD10:R5191", "ICD10:R1002"], ["symptoms"], signs[:1]:
+        assert known.lacking(asked(found), 0).telling < 2
+
+
+@pytest.mark.parametrize("read", [0, 1_000])
+def test_cases_with_no_scored_word_are_in_no_cohort(read):
+    texts = [typed(SIGNS[:8])] * read + ["Paciente con tos, sin fiebre."] * 220
+    plan = CalibrationPlan([CalibrationQuestion(e, (), 0) for e in texts], [], (), None, 0, [])
+    outline = epoch_of(typed, False).record
+    if read:
+        assert [each.cases for each in with_cohorts(outline, plan).cohorts] == [read]
+    else:
+        with pytest.raises(HubRefusal, match="none of these cases has a word"):
+            with_cohorts(outline, plan)

@@ -108,7 +108,7 @@ def test_any_token_gets_reasons_in_its_own_words_and_each_asking_is_on_record(sh
 def test_each_question_that_reasons_ask_counts_against_the_tokens_rate(shared_cluster):
     with Client.from_profile(shared_cluster.profile) as admin:
         token = admin.issue_token(TokenRequest("curious", "ask", rate_per_s=0.1)).token
-    question = "fever for 2 days, rash for 3 weeks, cough for 4 months, what is the likely cause"
+    question = "fever for 2 days, wheals for 3 weeks, cough for 4 months, what is the likely cause"
     body = {"question": question, "candidates": ["gout", "measles"]}
 
     def post(path):

@@ -65,7 +65,9 @@ def test_p1_a_snapshot_dates_only_a_scorer_that_has_no_other_records():
 
 
 def test_p1_a_change_that_the_last_release_dated_by_a_snapshot_is_dated_again():
-    assert dated(False, "new", "new", version=6) == 5_000 < dated(False, "new", "old", version=6)
+    for version in 6, 7:  # the second is from a night when only the hubs had been upgraded
+        assert dated(False, "new", "new", version=version) == 5_000
+        assert dated(False, "new", "old", version=version) > 5_000
 
 
 def test_p1_a_service_that_is_made_again_takes_no_earlier_confirmed_case():

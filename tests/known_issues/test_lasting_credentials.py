@@ -32,7 +32,9 @@ def test_the_hubs_secret_is_replaced_one_hub_at_a_time(make_cluster):
     cluster.restart("hub-2", wait=False)
     eventually(lambda: "another `secret`" in cluster.processes["hub-2"].log.read_text(), 120)
     with the_fault():
-        assert cluster.status("hub-0").replicas[2].connected
+        for _ in range(30):  # each try to link lasts a moment
+            assert cluster.status("hub-0").replicas[2].connected
+            time.sleep(0.1)
 
 
 @known("before the first epoch, no node can witness its use")

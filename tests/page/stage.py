@@ -49,6 +49,7 @@ def start(cluster, *names):
             return all(
                 not isinstance(status, Exception)
                 and status.voting
+                and (status.epoch or not status.stored_epoch)
                 and sum(node.connected and not node.missing for node in status.nodes) == 7
                 for status in client.statuses().values()
             )

@@ -77,7 +77,8 @@ def test_p1_a_slightly_longer_list_gets_the_set_of_its_start_and_all_the_rest(li
         with pytest.raises(NotProven, match="at most 14"):
             client.ask(case.question, case.candidates)
         leads = client.ask(case.question, case.candidates, accept_unproven=True).leads
-        assert {case.answer, *case.candidates[12:]} <= {each.text for each in leads}
+        start = client.ask(case.question, case.candidates[:12]).answers
+        assert [each.text for each in leads] == [each.text for each in start]  # and not its end
 
 
 def test_a_hospital_indexes_guidelines_beside_its_notes_and_joins_in(library, tmp_path):

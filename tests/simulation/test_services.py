@@ -204,9 +204,8 @@ def test_each_service_has_its_own_alerts_and_metrics(consortium):
     add_lists(consortium)
     with consortium.client("hub-1") as client:
         for case in with_lists(consortium, "heldout")[:30]:
-            client.ask(
-                codecs.encode(case.question.lower(), "rot13"), case.candidates, service="lists"
-            )
+            odd = f"{case.question} {codecs.encode(case.question.lower(), 'rot13')}"
+            client.ask(odd, case.candidates, service="lists")
         client.ask(consortium.history.questions[0].question)
         [alert] = client.status().alerts
         assert alert.startswith("questions_unusual: in the service lists, ")

@@ -9,6 +9,7 @@ import pytest
 
 from concordance.client.errors import Conflict, NotSaved, Refusal
 from concordance.hub.epochs.bridges import Bridges
+from concordance.lab.chaos.history import Fault
 from concordance.wire.api import BRIDGE_S, CalibrationRequest
 from tests.clusters import eventually
 from tests.simulation import test_suspension
@@ -130,3 +131,14 @@ def test_no_earlier_calibration_undoes_the_removal_of_its_service(consortium, is
                 other.remove_service("lists")
         assert isinstance(late.exception(), Conflict)
     assert [*summaries(consortium)] == ["default"]
+
+
+def test_p6_a_hub_that_missed_a_services_whole_life_still_bridges_it(bridging):
+    time.sleep(BRIDGE_S + 1)
+    with bridging.during(Fault("pause", ("hub-2",))):
+        add_lists(bridging)
+        with bridging.client("hub-0") as client:
+            client.remove_service("lists")
+    time.sleep(5)
+    calibrate(bridging, "lists", "hub-2", questions=with_lists(bridging, "calibration")[600:900])
+    assert summaries(bridging)["lists"].bridges

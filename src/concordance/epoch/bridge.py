@@ -58,19 +58,25 @@ class Removals:
 
     def __init__(self, hold_s: float) -> None:
         self._hold_s = hold_s
-        self._first_end_s = math.inf  # for any that was gone when the replica started
+        self._number: int | None = None  # of the last epoch that it has noted
+        self._first_end_s = math.inf  # for any that was only in epochs that it missed
         self._ends_s: dict[str, float] = {}
 
-    def note_acknowledged(self, services: Collection[str], now_s: float) -> None:
+    def note_acknowledged(
+        self, record: EpochRecord, services: Collection[str], now_s: float
+    ) -> None:
         """From now on, no question that is asked can be answered in any other service."""
         end_s = now_s + self._hold_s
-        self._first_end_s = min(self._first_end_s, end_s)
+        if self._number not in (record.parent, record.number):
+            self._first_end_s, self._ends_s = end_s, {}
+        self._number = record.number
         ends_s = {name: min(each, end_s) for name, each in self._ends_s.items()}
         self._ends_s = ends_s | dict.fromkeys(services, math.inf)
 
-    def is_over(self, service: str, now_s: float) -> bool:
-        """Whether it can be made again with no bridge."""
-        return not self._hold_s or now_s >= self._ends_s.get(service, self._first_end_s)
+    def is_over(self, service: str, newest: int, now_s: float) -> bool:
+        """Whether it can be made again after that epoch with no bridge."""
+        end_s = self._ends_s.get(service, self._first_end_s) if newest == self._number else math.inf
+        return not self._hold_s or now_s >= end_s
 
 
 class Holds:

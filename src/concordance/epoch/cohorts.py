@@ -49,10 +49,11 @@ def cohorts_for(
     """Each has `fewest` cases, unless no form has as many. The first is the epoch's *main* one.
 
     That is the one with the longest questions, unless another has over twice its cases.
-    Under `fewest_words`, the cases are no fair sample.
+    Under `fewest_words`, the cases are no fair sample. One with no scored word is in none.
     """
-    shapes = [shape_of_case(each, reader) for each in cases]
-    forms = Counter(each.form for each in shapes).most_common()
+    shapes = [shape for each in cases if (shape := shape_of_case(each, reader)).length]
+    if not (forms := Counter(each.form for each in shapes).most_common()):
+        return ()
     fewest, cohorts = min(fewest, forms[0][1]), list[Cohort]()
     for form, _ in forms:
         lengths = sorted(each.length for each in shapes if each.form == form)

@@ -1,8 +1,8 @@
 """Tells when a question is long enough for its cohort only by words that tell the nodes little.
 
 Filler, normal results and another system's codes are scored, so they count toward a length. So a
-question must also have about as many *known* words as its cohort's shortest cases: in all, and in
-its present findings. A word is known if several cases use it.
+question must also have about as many *known* words as its cohort's shortest cases: in all, in its
+present findings, and among those that tell cases apart. A word is known if several cases use it.
 
 That list comes from the cases that set the cutoffs, so it must not choose a cohort, or the cases
 would be no fair sample of the cohort's questions. It only ever refuses, which adds no miss.
@@ -11,6 +11,7 @@ would be no fair sample of the cohort's questions. It only ever refuses, which a
 from collections import Counter
 from collections.abc import Sequence
 from itertools import chain
+from operator import ge
 from typing import NamedTuple
 
 from concordance.epoch.cohorts import CASES_TO_A_STRAY
@@ -26,6 +27,9 @@ _LINKING_WORDS = """
     he she it they his her their its this that i you we my your our me please
 """
 _LINKS = {term_of(stem(each)) for each in _LINKING_WORDS.split()}
+# A template's words and a patient's age are in most questions, whatever else those say.
+_MOST_TELLING_SHARE = 1 / 4  # of the cases
+_NUMBERS = {term_of(str(each)) for each in range(1_000)}
 
 
 class Known(NamedTuple):
@@ -33,6 +37,7 @@ class Known(NamedTuple):
 
     words: int
     present: int
+    telling: int  # present, no number, and not in most cases
 
 
 class KnownWords:
@@ -47,7 +52,9 @@ class KnownWords:
         self._known = {term for term, count in users.items() if count >= FEWEST_USERS}
         # Each case is judged by the others alone, as a new question will be.
         to_others = {term for term, count in users.items() if count > FEWEST_USERS}
-        counts = [_among(to_others, *each) for each in terms]
+        common = (e for e, count in users.items() if count > _MOST_TELLING_SHARE * len(cases))
+        self._dull = _NUMBERS.union(common)
+        counts = [self._among(to_others, *each) for each in terms]
         shapes = [shape_of_case(each, cohorts[0].reader) for each in cases]
         self.fewest: list[Known] = []
         for cohort in cohorts:
@@ -58,13 +65,12 @@ class KnownWords:
     def lacking(self, question: str, place: int) -> Known | None:
         """What the question has, if that is too little for the cohort at that place."""
         scored, fewest = scored_in(question, self._reader), self.fewest[place]
-        has = _among(self._known, *scored.terms())
-        is_enough = scored.length and has.words >= fewest.words and has.present >= fewest.present
-        return None if is_enough else has
+        has = self._among(self._known, *scored.terms())
+        return None if scored.length and all(map(ge, has, fewest)) else has
 
-
-def _among(known: set[int], every: set[int], present: set[int]) -> Known:
-    return Known(len(every & known), len(present & known))
+    def _among(self, known: set[int], every: set[int], present: set[int]) -> Known:
+        present = present & known
+        return Known(len(every & known), len(present), len(present - self._dull))
 
 
 def _fewest(cases: Sequence[Known], *, is_cut: bool) -> Known:
@@ -73,6 +79,7 @@ def _fewest(cases: Sequence[Known], *, is_cut: bool) -> Known:
     If the cohort `is_cut` from shorter cases, no question in it is short by chance.
     """
     if not cases:
-        return Known(0, 0)
-    words, present = (sorted(e)[len(cases) // CASES_TO_A_STRAY] for e in zip(*cases, strict=True))
-    return Known(words if is_cut else 3 * words // 4 or words, 3 * present // 4 or present)
+        return Known(0, 0, 0)
+    usual = [sorted(each)[len(cases) // CASES_TO_A_STRAY] for each in zip(*cases, strict=True)]
+    fewest = Known(*(3 * each // 4 or each for each in usual))
+    return fewest._replace(words=usual[0]) if is_cut else fewest

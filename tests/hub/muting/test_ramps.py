@@ -35,7 +35,7 @@ def scored(count=2000, seed=0, noise=0.5, choices=CHOICES):
     for number in range(count):
         levels = dice.normal(0, 3.5, choices)
         answer = int(np.argmax(levels + dice.gumbel(size=choices)))
-        asked = CalibrationQuestion(str(number), tuple(map(str, range(choices))), answer)
+        asked = CalibrationQuestion(f"case {number}", tuple(map(str, range(choices))), answer)
         weights = np.exp(levels + dice.normal(0, noise, (NODES, choices)))
         questions.append(ScoredQuestion(asked, tuple(map(pack, weights))))
     return tuple(questions)

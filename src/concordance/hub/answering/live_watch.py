@@ -134,7 +134,7 @@ class LiveWatch:
         assert epoch is not None
         if epoch.watch == self._cases or epoch.record.number > self._number:
             self._follow(epoch)
-            if not question.lack_of_proof:
+            if question.is_unusual or not question.lack_of_proof:  # it may be refused for that
                 self._unusual.observe(question.request.question, question.is_unusual)
         unproven = LEADS if question.request.accept_unproven else NOT_PROVEN
         cases = unproven if question.lack_of_proof else epoch.watch

@@ -13,6 +13,7 @@ _UNREAD = (
     'negation in another language, such as "sin rash", and any unclear sign, such as "Ø fever"'
 )
 _NOTHING_SCORED = "nothing in the question can be scored. Give some of the patient's own findings"
+_KINDS_OF_KNOWN = "", " in its present findings", " to tell patients apart"
 _FORMS = {
     "text": "typed questions",
     "findings": "findings that are given in this way",
@@ -50,13 +51,14 @@ def lack_of_known_words(epoch: PreparedEpoch, question: str, place: int) -> str 
     if not (has := epoch.rule.known.lacking(question, place)):
         return None
     fewest = epoch.rule.known.fewest[place]
-    if has.words >= fewest.words and has.present >= fewest.present:
-        return _NOTHING_SCORED
-    return (
-        f"the question tells too little: {has.words} of its words are ones that the labelled cases "
-        f"use, and {has.present} of those are in present findings. The guarantee holds only from "
-        f"{fewest.words} and {fewest.present}. Give more findings, in the cases' own words or codes"
-    )
+    for kind, count, least in zip(_KINDS_OF_KNOWN, has, fewest, strict=True):
+        if count < least:
+            return (
+                f"the question tells too little: it has {count} words that the labelled cases use"
+                f"{kind}, and the guarantee holds only from {least}. Give more findings, in the "
+                "cases' own words or codes"
+            )
+    return _NOTHING_SCORED
 
 
 def _unpaid(epoch: PreparedEpoch, place: int) -> str | None:

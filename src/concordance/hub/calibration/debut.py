@@ -8,9 +8,7 @@ If the nodes show that orders were lost, a new incarnation begins, and that coun
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.keeper import Attempt
-from concordance.hub.ledger.standing import StandingOrders, key_of
-
-_SWITCH = "cases-shown"
+from concordance.hub.ledger.standing import CASES_SHOWN, StandingOrders
 
 
 class Debut:
@@ -28,12 +26,12 @@ class Debut:
         """Call it before any case is sent."""
         if not self._is_marked:
             attempt = Attempt.new(await self._giving.plain_revision())
-            await self._giving.note({key_of("switch", _SWITCH): "yes"}, attempt)
+            await self._giving.note({CASES_SHOWN: "yes"}, attempt)
             await self._giving.revision()  # which waits for the nodes' copies
 
     @property
     def _is_marked(self) -> bool:
         orders = self._orders
         return bool(
-            self._epochs.newest_known or orders.incarnation or orders.of("switch").get(_SWITCH)
+            self._epochs.newest_known or orders.incarnation or CASES_SHOWN in orders.entries
         )

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from concordance.epoch.record import (
-    OF_0_7_0,
     Calibration,
     ConfirmedCases,
     EpochRecord,
@@ -283,8 +282,8 @@ class Planner:
             return dict.fromkeys(panel.names if is_made_again else (), clock_us() // 1000)
         found = {e: ms for e, ms in parent.calibration.history.changed_ms if e in panel.names}
         changed = changed_unsaid(self._links, panel, parent.record)
-        is_undated = parent.record.format_version <= OF_0_7_0  # which went by any snapshot
-        if is_undated and (beside := beside_a_snapshot(self._links, panel)):
+        # A hub or a node of 0.7.0 went by any snapshot, and so left these with no time.
+        if beside := [e for e in beside_a_snapshot(self._links, panel) if e.name not in found]:
             async for earlier in self._epochs.history(parent.record):
                 changed += set(beside).intersection(changed_unsaid(self._links, panel, earlier))
         for each in changed:

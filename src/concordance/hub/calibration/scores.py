@@ -97,7 +97,7 @@ class Scorer:
         parts = self._tables, self._shown, self._puller, self._debut
         teaching = Teaching(*parts, plan._replace(outline=outline))
         is_new = not plan.parent or plan.parent.calibration.catalogue != panel.catalogue
-        given_up = given_up_on(previous) if is_new and not plan.is_restart else panel.names
+        given_up = given_up_on(previous) if is_new else panel.names
         prepared = catalogue_prepared(self._links, panel, abandoned, given_up)
         async with prepared as fitting, AsyncExitStack() as rest:
             scoring.leave_behind(fitting)

@@ -18,6 +18,9 @@ def with_cohorts(outline: EpochRecord, plan: CalibrationPlan) -> EpochRecord:
     dearest, counts = replace(outline, risk_parts=MOST_PARTS), range(len(plan.cutoff))
     fewest = bisect_left(counts, True, key=lambda cases: rank_in(dearest, cases) > 0)
     cohorts = cohorts_for(plan.cutoff, fewest, plan.history.fewest_words, outline.reader)
+    if not cohorts:
+        detail = "none of these cases has a word that hubs can read and score; give them in English"
+        raise HubRefusal("calibration_failed", detail)
     longest, default = max(each.longest_list for each in cohorts), len(plan.default_candidates)
     if default > longest:
         raise HubRefusal(

@@ -367,7 +367,8 @@ def _unpack_map(archive: zipfile.ZipFile, name: str) -> dict[str, Order]:
 
 def _count(orders: dict[str, Order]) -> int:
     return sum(
-        not key.startswith((*_BOOKKEEPING, *INCARNATION_KEYS, f"{PRUNINGS}/")) for key in orders
+        not key.startswith((*_BOOKKEEPING, *INCARNATION_KEYS, standing.CASES_SHOWN, f"{PRUNINGS}/"))
+        for key in orders
     )
 
 

@@ -506,7 +506,8 @@ class Epochs:
         if not newest or service in newest:
             return newest.get(service) if newest else None
         now_s, replication = asyncio.get_running_loop().time(), self._replication
-        if self._bridges.removals.is_over(service, now_s) or replication.settled_is_lost:
+        is_over = self._bridges.removals.is_over(service, newest.record.number, now_s)
+        if is_over or replication.settled_is_lost:
             return None
         for entry in self._archive.back_from(replication.state.written):
             if service in await self._archive.records(entry):
@@ -772,7 +773,7 @@ class Epochs:
         ):
             return
         self._timed, now_s = record, asyncio.get_running_loop().time()
-        self._bridges.removals.note_acknowledged(epoch.keys(), now_s)
+        self._bridges.removals.note_acknowledged(record, epoch.keys(), now_s)
         for each in epoch.records:
             if each.bridged:
                 self._bridges.holds[each.service].note_acknowledged(each, now_s)

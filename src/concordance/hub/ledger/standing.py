@@ -38,6 +38,7 @@ PRUNED_BEFORE = "pruned-before"  # a switch
 LOST_SERVICES = "*"  # in a pruning: those that the replica which ordered it had no record of
 PRUNINGS = f"switch/{PRUNED_BEFORE}"  # that switch's key, and the start of each pruning's own
 INCARNATION = "switch/era"
+CASES_SHOWN = "switch/cases-shown"  # see hub/calibration/debut.py
 CONFIRMATIONS_FOLDER = "confirmations"  # holds a second map: see hub/ledger/confirmations.py
 
 Kind = (
