@@ -125,6 +125,9 @@ class Asking:
 
     async def status(self, request: ReceivedRequest, caller: TokenEntry) -> Response:
         """GET /v1/status: this hub's view of the consortium."""
+        epochs, wants_current = self._hub.epochs, request.query_params.get("current") == "true"
+        if wants_current and epochs.active and epochs.active.record.number < epochs.newest_known:
+            await epochs.wait_for()
         status = status_of(self._hub, request.path_params.get("service", ""))
         status.caller, status.services = caller.name, list(filter(caller.may_use, status.services))
         if status.epoch and not caller.may_use(status.epoch.service):
