@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 
+from concordance.epoch.record import Calibration
 from concordance.epoch.store import DiskError
 from concordance.hub.audit.blocks import summaries_in
 from concordance.hub.audit.journal import Journal
@@ -88,7 +89,7 @@ async def test_overlapping_answers_share_blocks(a, *_):
 async def test_no_confirmation_is_saved_while_one_disk_alone_has_its_answer(a, b, c):
     hub = mock.Mock(required_audit=lambda: a.audit, confirmations=mock.AsyncMock())
     hub.confirmations.sample = mock.Mock(has=lambda _: False)
-    epoch = mock.Mock(calibration=mock.Mock(catalogue=None))
+    epoch = mock.Mock(calibration=Calibration(()))
     hub.epochs = mock.AsyncMock(served={"default": epoch})
 
     async def confirm():

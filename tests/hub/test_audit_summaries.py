@@ -278,6 +278,7 @@ async def test_a_summary_names_just_what_came_back(hub):
     assert opened[0].answers[0] == Candidate("condition 1002", "C1002")
     assert (opened[0].question_hash, opened[0].epoch) == (entries[0].question_hash, 3)
     assert listed.answers == [Candidate("c"), Candidate("a")]
+    assert not any(each.ids_unknown for each in (*opened, listed))
 
 
 def test_the_questions_hash_depends_on_the_secret(tmp_path):

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from concordance.epoch.record import Calibration, History
+from concordance.epoch.record import Calibration, CalibrationQuestion, History
 from concordance.hub.cases.editions import Edition
 from concordance.hub.http.diagnoses import Diagnoses, ServedDiagnoses
 from concordance.hub.refusal import HubRefusal
@@ -130,3 +130,13 @@ def test_f7_the_name_that_outlives_a_merge_stands_for_all_of_its_parts(name):
 @pytest.mark.parametrize("name", ["B20.1", "B20.11"])
 def test_f7_a_new_code_is_not_taken_for_the_category_that_it_had_been_in(name):
     assert is_covered(name, OLD[:2], [("gout", "B20.1"), ("croup", "B20")], A10="B20.1")
+
+
+def test_f7_a_name_that_may_be_a_lost_id_is_refused_and_a_known_text_is_a_miss():
+    case = SimpleNamespace(asked=CalibrationQuestion("", ("K40.1", "croup", "gout"), 0))
+    diagnoses, held = Diagnoses(Calibration((case,))), [Candidate("gout")]
+    assert diagnoses.read("Gout", held, ids_unknown=True) == (held[0], True)
+    assert diagnoses.read("Croup", held, ids_unknown=True) == (Candidate("Croup"), False)
+    assert diagnoses.read("K40.1", held) == (Candidate("K40.1"), False)
+    with pytest.raises(HubRefusal, match="lacks its list's ids"):
+        diagnoses.read("K40.1", held, ids_unknown=True)

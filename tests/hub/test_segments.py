@@ -10,7 +10,9 @@ from pathlib import Path
 from unittest import mock
 
 import pyarrow.dataset
+import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 from concordance.epoch.store import DiskError
 from concordance.hub.audit import parquet
@@ -206,6 +208,24 @@ def test_the_ids_of_a_callers_list_outlast_sealing_and_their_sample_opens(tmp_pa
         ]
 
 
+def test_a_list_with_no_ids_is_told_from_one_whose_ids_are_lost(tmp_path):
+    summaries = [summary_of(entry_at(at, candidates=["a"], kept=[0]), []) for at in (1, 2)]
+    summaries[0].ids = []
+    (store := SummaryStore(tmp_path, tmp_path)).add(Packer().pack(0, b"", summaries))
+    assert [each.ids_unknown for each in listed(store)] == [False, True]
+    assert [each.ids_unknown for each in listed(seal(store, is_over=True))] == [False, True]
+
+
+def test_a_copy_without_ids_does_not_stand_for_one_that_has_them(tmp_path):
+    bare = summary_of(entry_at(1, candidates=["a"], kept=[0]), [])
+    (store := SummaryStore(tmp_path, tmp_path)).add(Packer().pack(1, b"", [bare]))
+    whole = replace(bare, ids=["K1"])
+    assert store.lacking([whole]) == [whole]
+    store.add(Packer().pack(0, b"", [whole]))
+    assert store.lacking([whole]) == store.lacking([bare]) == []
+    assert [each.answers for each in listed(store)] == [[Candidate("a", "K1")]]
+
+
 def test_a_page_of_long_texts_is_cut_by_its_bytes(tmp_path):
     texts = [f"{at}".ljust(1_000, "x") for at in range(500)]
     entries = (entry_at(at, candidates=texts, kept=range(500)) for at in range(1, 60))
@@ -321,6 +341,29 @@ async def test_a_replica_whose_blocks_end_within_a_later_segment_goes_on(a, b, c
         assert c.audit.lag
         await asyncio.sleep(60)
     assert (await c.held(), c.audit.alert) == (given, None)
+
+
+@story()
+async def test_lists_are_not_sealed_beside_a_replica_that_cannot_read_their_ids(a, b, c):
+    def formats():
+        return {
+            pyarrow.parquet.read_metadata(e).metadata[b"concordance"] for e in files_of(a.folder)
+        }
+
+    def take_as_from_0_7(link, held):
+        take(link, replace(held, reads_ids=link.channel.peer.name != c.name))
+
+    take = a.audit.exchange._take
+    with mock.patch.object(a.audit.exchange, "_take", take_as_from_0_7):
+        await asyncio.sleep(3)
+        given = a.answer(2) | a.answer(2, candidates=["x", "y"], kept=[1])
+        await asyncio.sleep(3)
+        with days_later(1):
+            await asyncio.sleep(800)
+        assert formats() == {b"1"}
+    with days_later(1):
+        await asyncio.sleep(70)
+    assert (formats(), await a.held()) == ({b"1", b"2"}, given)
 
 
 @story()

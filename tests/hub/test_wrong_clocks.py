@@ -43,10 +43,20 @@ async def test_a_brief_jump_of_every_clock_stops_neither_sealing_nor_expiry(a, b
 
 @story(1)
 async def test_an_hour_of_slow_clocks_delays_no_later_expiry(hub):
+    hub.settings = {"keep_replies_days": 2}
+    await hub.restart()
     await asyncio.sleep(3)
     with clocks_off_by(-100):
         await asyncio.sleep(3_610)
-    await check_that_a_new_day_is_sealed_and_expires(hub)
+        hub.answer(1, NOW_S - 100 * DAY_S)
+        await asyncio.sleep(40)
+    hub.answer(3)
+    await asyncio.sleep(40)
+    assert files_in(hub.folder / "audit")
+    await run_for(5, 0)
+    with clocks_off_by(4):
+        await asyncio.sleep(70)
+    assert not files_in(hub.folder / "audit")
 
 
 @story(2)
@@ -56,7 +66,10 @@ async def test_a_new_disk_gets_what_was_answered_after_an_hour_of_slow_clocks(a,
         await asyncio.sleep(3_610)
         given = a.answer(3, NOW_S - 100 * DAY_S)
         await asyncio.sleep(40)
+    await a.kill()
     await b.restart(wipe=True)
+    await asyncio.sleep(3)  # so its paced time begins before it has any summary
+    a.start()
     await asyncio.sleep(40)
     assert await b.held() == given
 

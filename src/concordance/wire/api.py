@@ -955,6 +955,7 @@ class AuditSummary(Struct):
     diagnosis: Candidate | None = None  # as confirmed
     unproven: bool = False  # `answers` were only leads, or it was refused as `not_proven`
     service: str = DEFAULT_SERVICE
+    ids_unknown: bool = False  # `answers` are from a list, whose ids were not kept
 
 
 class AuditQuery(Struct, forbid_unknown_fields=True):

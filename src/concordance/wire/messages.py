@@ -411,6 +411,7 @@ class AuditHeld(Message, tag=24):
     oldest_day: int = 0  # of which it holds anything
     unarchived_day: int | None = None  # the first of which it holds more than some archive may
     archives: list[dict[int, list[tuple[int, int]]]] = []  # the old blocks in each of its own
+    reads_ids: bool = False  # in a segment, which takes format 2
 
 
 class AuditBlock(Struct, frozen=True, array_like=True, gc=False):

@@ -58,7 +58,7 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
     is_withdrawal: bool = False  # the answer was refused after all, so this cancels its summary
     unproven: bool = False
     entry: bytes = b""  # the encoded `AuditEntry`, which only the journal's frames carry
-    ids: list[str | None] | None = None  # of `answers`, if a caller's own list gave any
+    ids: list[str | None] | None = None  # of a list's `answers`. Empty: it gave none. None: unknown
 
     def is_by(self, caller: str | None) -> bool:
         """Whether this is the name or the account that asked. None stands for anybody."""
@@ -85,6 +85,7 @@ class StoredSummary(msgspec.Struct, array_like=True, gc=False, omit_defaults=Tru
             None if self.not_excluded is None else conditions(self.not_excluded, None),
             unproven=self.unproven,
             service=service_of(self.answer_id),
+            ids_unknown=not names and self.ids is None and bool(self.answers),
         )
 
 

@@ -101,9 +101,10 @@ class SummaryExchange:
         linked = self._peers.linked() if self._peers.is_replica else []
         return [peer for peer in linked if peer in self._peers.keeping_audit - self._recovered]
 
-    def without_segments(self) -> list[str]:
-        """The hubs that may need blocks, since they have not said that they can read segments."""
-        able = {name for name, held in self._told.items() if held.reads_segments}
+    def without_segments(self, *, with_ids: bool) -> list[str]:
+        """The hubs that may need blocks, since they have not said that they read such segments."""
+        told = self._told.items()
+        able = {name for name, e in told if e.reads_segments and (e.reads_ids or not with_ids)}
         unable = [e for e in self._peers.names if self._peers.may_report_audit(e) and e not in able]
         return unable if self._reads_segments else [self._peers.own_name, *unable]
 
@@ -294,6 +295,7 @@ class SummaryExchange:
             pages=link.pages,
             pages_heard=link.pages_heard,
             reads_segments=self._reads_segments,
+            reads_ids=True,
             segments=self._segments_for(link),
             is_restoring=self._store.segments.is_restoring,
             broken=dict(self._store.broken),

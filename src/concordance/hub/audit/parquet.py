@@ -99,7 +99,7 @@ def segment_of(blocks: Iterable[AuditBlock], names: list[Candidate]) -> tuple[Se
 
 def _file_of(rows: list[msgspec.Raw], names: list[Candidate]) -> tuple[bytes, int]:
     file, groups, answers = io.BytesIO(), [], 0
-    has_ids = not names and any(each.ids for each in map(_decode, rows))
+    has_ids = not names and any(each.ids is not None for each in map(_decode, rows))
     schema, version = (_SCHEMA.append(_IDS), _WITH_IDS) if has_ids else (_SCHEMA, FORMAT)
     with pq.ParquetWriter(file, schema, **_SETTINGS) as writer:
         end = 0

@@ -123,6 +123,8 @@ class Audit:
         summary = summary_of(entry, not_excluded)
         if any(each.id for each in served):
             summary.answers, summary.ids = [e.text for e in served], [e.id for e in served]
+        elif catalogue is None:
+            summary.ids = []
         summary.entry = _encode(entry)
         self.disks.add((catalogue.encoded if catalogue else b"", summary))
 

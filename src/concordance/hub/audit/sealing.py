@@ -6,6 +6,7 @@ converted by the same step.
 
 A volume is cut whenever it has a segment's worth, and its rest is sealed once its day is over. A
 hub that can't read segments can be sent only blocks, so nothing is sealed until all say they can.
+A volume with no catalogue has callers' ids, so it waits until all can read those too.
 """
 
 import asyncio
@@ -55,6 +56,7 @@ class Sealer:
 
     async def _seal_due(self, worker: Worker) -> str | None:
         store, retention, failure = self._store, self._exchange.retention, None
+        problem = None
         now_s, before = asyncio.get_running_loop().time(), self._grown
         self._grown = {
             volume: before[volume] if before.get(volume, [0])[0] == e.stop else (e.stop, now_s)
@@ -73,8 +75,10 @@ class Sealer:
                     continue
             try:
                 while due := await asyncio.to_thread(store.due, volume, _SEGMENT_BYTES, is_over):
-                    if unable := self._exchange.without_segments():
-                        return _needs_pyarrow(unable) if self._has_archive or not is_over else None
+                    if unable := await self._unable_to_read(volume):
+                        if self._has_archive or not is_over:
+                            problem = _needs_pyarrow(unable)
+                        break
                     made = await worker.run(_seal, store.path.parent, self._data_dir, volume, due)
                     await disk.write(store.add_segment, made)
                     if store.tails.get(volume, range(-1, 0)).start == due.start:
@@ -83,7 +87,14 @@ class Sealer:
                 failure = failure or error
         if failure:
             raise failure
-        return None
+        return problem
+
+    async def _unable_to_read(self, volume: int) -> list[str]:
+        if unable := self._exchange.without_segments(with_ids=False):
+            return unable
+        if not (older := self._exchange.without_segments(with_ids=True)):
+            return []
+        return [] if await asyncio.to_thread(self._store.has_catalogue, volume) else older
 
 
 def _needs_pyarrow(names: list[str]) -> str:

@@ -113,13 +113,14 @@ def _fullest(
     """One summary of each answer, with its volume, by time and id. Every replica picks the same.
 
     One that was made later from an entry lacks `not_excluded`, and may lack its conditions' names.
-    An answer that was withdrawn has none.
+    One that 0.7.0 packed lacks `ids`. An answer that was withdrawn has none.
     """
 
-    def fullness(copy: tuple[StoredSummary, int]) -> tuple[bool, bool, bool, int]:
+    def fullness(copy: tuple[StoredSummary, int]) -> tuple[int, ...]:
         summary, volume = copy
         is_named = names(volume)[:1] != [Candidate(UNNAMED.format(0))]
-        return summary.is_withdrawal, summary.not_excluded is not None, is_named, volume
+        has_rest, has_ids = summary.not_excluded is not None, summary.ids is not None
+        return summary.is_withdrawal, has_rest, has_ids, is_named, volume
 
     found: dict[tuple[int, str], tuple[StoredSummary, int]] = {}
     for each in copies:
@@ -226,6 +227,10 @@ class SummaryStore:
                 return range(tail.start, min(last[0] + 1, tail.stop))
             is_passed = self.segments.end_from(volume, tail.stop) > tail.stop
             return tail if is_over or is_passed else range(0)
+
+    def has_catalogue(self, volume: int) -> bool:
+        """False if its answers are from lists."""
+        return bool(self._names(volume))
 
     def seal(self, volume: int, numbers: range) -> Segment:
         """Writes the first of these blocks as a segment. It may be called beside a running hub."""
@@ -499,7 +504,8 @@ class SummaryStore:
                 sealed = self._in_segment(segment, some[0] * 1000, (some[-1] + 1) * 1000, None)
                 found += (each for same in sealed for each in same.summaries)
         held = {_identity(each) for each in found if each.not_excluded is not None}
-        return [each for each in ordered if _identity(each) not in held]
+        with_ids = {_identity(each) for each in found if each.ids is not None}
+        return [e for e in ordered if _identity(e) not in (with_ids if e.ids else held)]
 
     def _between(self, since_ms: int, until_ms: int) -> Iterator[AuditBlock]:
         first, last = since_ms // 1000, (until_ms - 1) // 1000

@@ -142,7 +142,7 @@ class Confirming:
             raise HubRefusal("invalid_request", f"{OTHER_QUESTION}; send its exact text")
         try:
             diagnosis, covered = await self._diagnoses(summary.service).read(
-                given.answer, summary.answers, summary.epoch
+                given.answer, summary.answers, summary.epoch, ids_unknown=summary.ids_unknown
             )
         except HubRefusal as refusal:
             if refusal.problem.code == "invalid_request" and not isinstance(refusal, Outside):

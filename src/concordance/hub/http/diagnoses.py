@@ -13,6 +13,10 @@ from concordance.wire.catalogue import Catalogue, Condition, fold
 
 _UNKNOWN = "the diagnosis is no id or text in the catalogue, nor a synonym"
 _PASSED = "an edition has passed this id to another condition; send the text"
+_NO_IDS = (
+    "this answer's record lacks its list's ids, so the diagnosis must be the text of a candidate "
+    "in its set, or of one that the calibration's cases list"
+)
 
 
 class Outside(HubRefusal):
@@ -25,6 +29,7 @@ class Diagnoses:
     def __init__(self, calibration: Calibration) -> None:
         self._catalogue = catalogue = calibration.catalogue
         self._edition = Edition(catalogue, calibration, {}) if catalogue else None
+        self._texts = set(map(fold, _listed_texts(calibration)))
         if self._edition:  # it builds its tables on first use
             self._edition.doubts([" "])
             self._edition.may_be_answerable([CalibrationQuestion("", (" ",), 0)])
@@ -46,12 +51,18 @@ class Diagnoses:
         return fold(name) in edition.former or fold(name) in edition.successors
 
     def read(
-        self, name: str, held: list[Candidate], then: Catalogue | None = None
+        self,
+        name: str,
+        held: list[Candidate],
+        then: Catalogue | None = None,
+        *,
+        ids_unknown: bool = False,
     ) -> tuple[Candidate, bool]:
         """The condition so named, and whether the set held it. The set may be of an older edition.
 
         A miss is taken under the same names as a hit, or only the easy cases would be confirmed.
         A reused id needs `then`, the answer's own catalogue, in which it must mean the same.
+        With `ids_unknown`, a name may be the id of a hit, unless it is known to be a text.
         """
         if not fold(name):
             raise HubRefusal("invalid_request", _UNKNOWN)
@@ -60,6 +71,8 @@ class Diagnoses:
         by_id = next((each for each in held if each.id == name), None)
         catalogue, edition = self._catalogue, self._edition
         if catalogue is None or edition is None:
+            if ids_unknown and fold(name) not in self._texts:
+                raise HubRefusal("invalid_request", _NO_IDS)
             return by_id or Candidate(name.strip()), by_id is not None
         is_earlier = fold(name) in edition.former or fold(name) in edition.successors
         is_listed = catalogue.place_of(name) is not None
@@ -94,12 +107,12 @@ class ServedDiagnoses:
         self._catalogues: dict[int, Catalogue | None] = {}  # by epoch
 
     async def read(
-        self, name: str, held: list[Candidate], given_in: int = 0
+        self, name: str, held: list[Candidate], given_in: int = 0, *, ids_unknown: bool = False
     ) -> tuple[Candidate, bool]:
         """The condition so named, and whether a set of that epoch held it. 0: any epoch."""
         await self._epochs.whole.wait_for()
         if not (epoch := self._epochs.active or await self._before_removal(given_in)):
-            return Diagnoses(Calibration(())).read(name, held)
+            return Diagnoses(Calibration(())).read(name, held, ids_unknown=ids_unknown)
         async with self._building:
             if self._kept is None or self._kept[0] != epoch.record.calibration_digest:
                 diagnoses = await asyncio.to_thread(Diagnoses, epoch.calibration)
@@ -108,7 +121,7 @@ class ServedDiagnoses:
             diagnoses = self._kept[1]
             self._catalogues[epoch.record.number] = epoch.calibration.catalogue
             then = await self._catalogue_of(given_in) if diagnoses.is_reused(name) else None
-        named, covered = diagnoses.read(name, held, then)
+        named, covered = diagnoses.read(name, held, then, ids_unknown=ids_unknown)
         if covered and diagnoses.is_retired(name):
             # It may name one part of a condition that has since been merged, and the set another.
             async with self._building:
@@ -134,6 +147,14 @@ class ServedDiagnoses:
                 same = (each for each in self._catalogues.values() if each == loaded)
                 self._catalogues[number] = next(same, loaded)
         return self._catalogues.get(number)
+
+
+def _listed_texts(calibration: Calibration) -> set[str]:
+    """Not the cases' own diagnoses, which may have been confirmed by an id."""
+    texts = set(calibration.default_candidates)
+    for asked in (each.asked for each in calibration.cutoff):
+        texts.update(asked.candidates[: asked.answer], asked.candidates[asked.answer + 1 :])
+    return texts
 
 
 def _listed_as(name: str, catalogue: Catalogue | None) -> Condition | None:
