@@ -136,6 +136,36 @@ def test_a_replica_takes_a_new_key_while_it_is_down_and_stops_on_an_ended_one(si
     assert site.running["hub-0"].wait(30) and "has ended the key" in site.log("hub-0")
 
 
+@pytest.mark.parametrize("ending", ["a new key", "a theft"])
+def test_nodes_bring_back_the_orders_though_only_those_know_their_certificates(site, ending):
+    grow(site)  # so that one key signs for all the hospitals
+    if ending == "a new key":
+        site.rekey("hub-0")
+    else:
+        site.kill("hub-0")
+        site.hub("remove", "hub-0", "--stolen")
+    hubs = [name for name in THREE if name in site.running]
+    saved = eventually(lambda: site.issue("hub-1"), 60)
+    site.await_nodes(*hubs)
+    time.sleep(3)
+    site.lose_disks(*hubs)
+    site.start(*hubs)
+    site.await_nodes(*hubs)
+    eventually(lambda: works(lambda: site.tokens("hub-1")) and saved in site.tokens("hub-1"), 60)
+
+
+def test_a_replica_that_cannot_store_a_statement_starts_afresh_only_once(site, monkeypatch):
+    site.found(replicas=5, hospitals=0, calibrate=False).kill("hub-2")
+    site.hub("remove", "hub-0")
+    site.kill("hub-0")
+    monkeypatch.setattr(AddressBook, "store", lambda _: None)  # as on a full disk
+    before = len(site.log("hub-2"))
+    site.start("hub-2")
+    time.sleep(20)
+    assert site.log("hub-2")[before:].count("starting afresh, since") == 1
+    assert site.status("hub-2")
+
+
 def test_a_hospital_that_has_yet_to_start_outlasts_the_key_that_signed_for_it(site):
     late = site.found(replicas=1, hospitals=0, calibrate=False).join()
     site.rekey("hub-0")

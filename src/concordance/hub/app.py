@@ -46,7 +46,7 @@ from concordance.hub.ledger.callers.access import Access
 from concordance.hub.ledger.callers.tokens import Tokens
 from concordance.hub.ledger.confirmations import ConfirmationStore
 from concordance.hub.ledger.currency import Currency
-from concordance.hub.ledger.following import Following, Strangers
+from concordance.hub.ledger.following import Following, Strangers, handed_on
 from concordance.hub.ledger.giving import Giving
 from concordance.hub.ledger.incarnation import Incarnations
 from concordance.hub.ledger.order_pages import OrderPages
@@ -62,6 +62,7 @@ from concordance.hub.nodes.enrolling import Enrolling
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.name_keys import NameKeys
+from concordance.hub.nodes.page_bearers import PageBearers
 from concordance.hub.nodes.replay_file import Replays, keep_replays, read_replays
 from concordance.hub.services import Service, Services
 from concordance.wire import tickets
@@ -91,6 +92,7 @@ class Hub:
         addresses = AddressBook(config.consortium, config.tls.authority, config.data_dir)
         orders = StandingOrders(config.data_dir)
         addresses.follow(ordered_addresses(orders))  # as after a restore
+        addresses.follow(handed_on())
         consortium = addresses.consortium
         if config.is_replica and not consortium.has_replica(config.name):
             if any(each.name == config.name for each in addresses.former):
@@ -160,7 +162,9 @@ class Hub:
             lambda: orders.written_off,
             addresses.can_write_kit,
         )
-        currency.wait_for_view = viewing.has_wanted_setup
+        currency.wait_for_view = lambda wait_s: viewing.has_wanted_setup(
+            wait_s, witnesses_for(epochs.settled_record, pins.linked)
+        )
         audit = None
         if config.audit:
             audit = Audit(
@@ -200,7 +204,7 @@ class Hub:
             config.link_listen,
             credentials,
             links.admit,
-            partial(_route, orders, links, peers, pins, enrolling, Strangers()),
+            partial(_route, orders, links, peers, pins, enrolling, Strangers(), PageBearers(pages)),
             pump,
         )
         self.parts = Parts(
@@ -360,6 +364,7 @@ def _route(
     pins: OrderPins,
     enrolling: Enrolling | None,
     strangers: Strangers,
+    bearers: PageBearers,
     peer: Identity,
 ) -> Handler:
     """Any node that the authority signed may link. Only an epoch's members are asked."""
@@ -368,6 +373,8 @@ def _route(
             return enrolling
         raise Violation("applied for a certificate that this hub can't sign")
     if peer.role == "node":
+        if links.is_only_bearer(peer):
+            return bearers
         if enrolling:
             enrolling.note_shown(peer)
         return links

@@ -155,11 +155,14 @@ class Viewing:
                 is_brisk = is_forming and self._waited_s(views.view) < _FORMING_S
                 await self._changes.next(_FORMING_LOOK_S if is_brisk else to_next_tick_s(_LOOK_S))
 
-    async def has_wanted_setup(self, wait_s: float) -> None:
-        """Waits for that, unless it needs a replica that is away."""
+    async def has_wanted_setup(self, wait_s: float, soon: Witnesses | None = None) -> None:
+        """Waits for that, unless it needs a replica that is away.
+
+        `soon` are the witnesses that will be wanted once they have stored what they were just told.
+        """
 
         def is_over() -> bool:
-            setups, wanted = self.views.kept.terms.setups, self._setup()
+            setups, wanted = self.views.kept.terms.setups, self._setup(soon)
             is_witnesses = setups[0].replicas == wanted.replicas
             is_held_up = self._peers.away() if is_witnesses else not self._peers.reach_majority
             return setups == (wanted,) or bool(is_held_up)
@@ -328,9 +331,9 @@ class Viewing:
             return f"cannot reach {away}, and too few nodes are linked to go on without"
         return ""
 
-    def _setup(self) -> Setup:
+    def _setup(self, soon: Witnesses | None = None) -> Setup:
         """Witnesses begin only once every replica is known to understand them."""
-        present, wanted = self.views.kept.terms.setups[-1], self._wanted()
+        present, wanted = self.views.kept.terms.setups[-1], self._wanted() or soon
         peers = self._peers
         are_all_heard = all(name in self._heard for name in peers.names)
         if wanted is None or (present.witnesses == NOBODY and not are_all_heard):

@@ -4,7 +4,7 @@ The orders bring each one to a hub that is up to date. One on an old or empty di
 the present replicas, so every peer shows its own in its hello, and even an unknown hub is heard.
 
 A replica recovers by hearing from the others. If it may have done so among the wrong ones, nothing
-that it has concluded can be kept. It then stores the statement, and starts afresh.
+that it has concluded can be kept. It then starts afresh with the statement.
 """
 
 import asyncio
@@ -23,6 +23,13 @@ from concordance.wire.channel import BETWEEN_HUBS, Channel
 from concordance.wire.frames import Violation
 
 log = logging.getLogger(__name__)
+
+_HANDED_ON = "CONCORDANCE_STATEMENT"  # to the next run, since the disk may not have taken it
+
+
+def handed_on() -> str:
+    """The statement for which this process started afresh, if it did."""
+    return os.environ.get(_HANDED_ON, "")
 
 
 class Following:
@@ -70,6 +77,7 @@ class Following:
                     self.take(taken := ordered)
                 if self._is_restarting:
                     await disk.write(book.store)
+                    os.environ[_HANDED_ON] = book.encoded
                     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
                 if stored != book.number:
                     stored = book.number

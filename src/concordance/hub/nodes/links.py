@@ -61,7 +61,7 @@ _WITHDRAWN = {
     "paused": "its hospital has paused it",
     "unrecorded": "its hospital requires a record of each question, and it can't write that",
 }
-_REVOKED = "showed a revoked certificate"
+REVOKED = "showed a revoked certificate"
 _SECOND_COPY = "has a second copy running, which is turned away: stop one of them"
 # A node that has lost its link dials again before the hub knows. Two copies would do so for ever.
 _TAKEOVERS, _TAKEOVER_EVERY_S = 3, 600.0
@@ -189,7 +189,7 @@ class NodeLinks:
             told = self.pins.announcement, self.pins.notes, self.quarantined, self.addresses
             for link in list(self.by_name.values()):
                 if self._is_revoked(link.channel.peer):
-                    link.channel.close(_REVOKED)
+                    link.channel.close(REVOKED)
             if told != before:
                 self._announce_to_all()
             if self.pins.may_ask and not could_ask:  # the links are of use only from now
@@ -312,8 +312,16 @@ class NodeLinks:
     def check_revocation(self, peer: Identity) -> None:
         """Raises `Violation` if the peer's certificate is revoked, and notes why for status."""
         if self._is_revoked(peer):
-            self._endings[peer.name] = _REVOKED
-            raise Violation(_REVOKED)
+            self._endings[peer.name] = REVOKED
+            raise Violation(REVOKED)
+
+    def is_only_bearer(self, peer: Identity) -> bool:
+        """Whether all that is wrong with it may be that this hub has lost the orders that know it.
+
+        Any node that is linked has brought those back.
+        """
+        is_asked = peer.role == "node" and not (peer.is_applying or self.by_name)
+        return is_asked and self._may_be_forged(peer) and not self._is_ended(peer)
 
     def announce(
         self, activation: Activation | None, vouches: bool, fingerprints: Mapping[str, str]
@@ -374,10 +382,14 @@ class NodeLinks:
 
     def admit(self, channel: Channel) -> None:
         """Every link that dials in passes here before a byte is read, whatever it is for."""
-        self.check_revocation(peer := channel.peer)
+        if is_bearer := self.is_only_bearer(peer := channel.peer):
+            self._endings[peer.name] = REVOKED
+        else:
+            self.check_revocation(peer)
         if peer.role == "hub":
             return
-        account = f"key {peer.key}" if peer.is_applying or peer.role != "node" else peer.name
+        is_member = peer.role == "node" and not (peer.is_applying or is_bearer)
+        account = peer.name if is_member else f"key {peer.key}"
         self.meters[account].check_overhead(time.monotonic())
         channel.meter, channel.board = self.meters[account], self.board
         waiting = [e for e in self._unopened[account] if not (e.version or e.close_reason)]
@@ -560,7 +572,10 @@ class NodeLinks:
         return not is_recorded and is_signed(*peer.by_replica, ended)
 
     def _is_revoked(self, peer: Identity) -> bool:
-        if peer.role != "hub" and (self._is_outdated(peer) or self._may_be_forged(peer)):
+        return self._is_ended(peer) or (peer.role != "hub" and self._may_be_forged(peer))
+
+    def _is_ended(self, peer: Identity) -> bool:
+        if peer.role != "hub" and self._is_outdated(peer):
             return True
         revoked = self._revoked_numbers()
         numbers = peer.serial, peer.key, peer.invitation
