@@ -52,7 +52,7 @@ def test_p1_no_case_is_secret_again_once_the_replicas_have_lost_their_disks(netw
         shutil.rmtree(cluster.processes[hub].data_dir)
     cluster.restart(*cluster.hubs, wait=False)
     time.sleep(20)
-    if "hub resume" in str(cluster.status("hub-0").alerts):  # with no epoch, nodes keep only a mark
+    if is_trial:  # with no epoch, nodes keep only a mark
         network.command("hub", "resume", cluster.directory)
     eventually(lambda: all(cluster.status(hub).voting for hub in cluster.hubs))
     with network.client() as client, pytest.raises(Refusal, match="nodes have seen other cases"):
