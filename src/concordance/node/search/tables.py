@@ -177,11 +177,14 @@ class _PhraseCounter:
 
 
 def sample_of(index: Index) -> Notes:
-    """A fair sample of the hospital's notes, each without its verdict, as a case is."""
+    """A fair sample of the hospital's notes, each without its verdict, as a case is.
+
+    The verdict's heading stays, as in most cases. Otherwise it would seem to mark out every name.
+    """
     segments = Survey(index, _SURVEYED_TERMS).segments
     starts = index.ends[segments] - index.lengths(segments)
     verdicts = find_verdicts(index, segments >> 1)
-    lengths = verdicts.headings - starts
+    lengths = verdicts.starts - starts
     places = ranges(starts, lengths)
     texts = Reading(index.terms[places], index.marks[places], lengths.cumsum())
     is_coded = index.lengths(segments + 1) > 0
