@@ -42,7 +42,8 @@ Giving a refused question the next shorter cohort's set would spare it the refus
 | What 99% of cases have, with no slack | 0.9% | 11.2% | 95% | 63% | 100% |
 
 A refusal is an endless wait, so 1% more of them would end the main job's p99. Hence the slack of a quarter. A cohort that was cut from
-shorter cases gets none for its first count, since that is where padded short questions land.
+shorter cases keeps only what slack is above their words, since that is where padded short questions land. It first got none, and so
+`demo --small` refused 6 of 400 whole questions, though its brief cases have at most 7 words and its whole ones at least 14.
 
 ## What a tester then found
 

@@ -58,9 +58,12 @@ class KnownWords:
         shapes = [shape_of_case(each, cohorts[0].reader) for each in cases]
         self.fewest: list[Known] = []
         for cohort in cohorts:
-            own = [count for count, e in zip(counts, shapes, strict=True) if cohort.spans(e)]
-            shorter = sum(e.form == cohort.form and e.length < cohort.shortest for e in shapes)
-            self.fewest.append(_fewest(own, is_cut=CASES_TO_A_STRAY * shorter > 2 * len(own)))
+            alike = [
+                each for each in zip(counts, shapes, strict=True) if each[1].form == cohort.form
+            ]
+            own = [count for count, shape in alike if cohort.spans(shape)]
+            shorter = [count.words for count, shape in alike if shape.length < cohort.shortest]
+            self.fewest.append(_fewest(own, shorter))
 
     def lacking(self, question: str, place: int) -> Known | None:
         """What the question has, if that is too little for the cohort at that place."""
@@ -73,13 +76,15 @@ class KnownWords:
         return Known(len(every & known), len(present), len(present - self._dull))
 
 
-def _fewest(cases: Sequence[Known], *, is_cut: bool) -> Known:
+def _fewest(cases: Sequence[Known], shorter: Sequence[int]) -> Known:
     """Three quarters of what 99 cases in 100 have, since a question may have fewer by chance.
 
-    If the cohort `is_cut` from shorter cases, no question in it is short by chance.
+    That allowance stops above the words of the `shorter` cases, if those are more than strays.
     """
     if not cases:
         return Known(0, 0, 0)
     usual = [sorted(each)[len(cases) // CASES_TO_A_STRAY] for each in zip(*cases, strict=True)]
     fewest = Known(*(3 * each // 4 or each for each in usual))
-    return fewest._replace(words=usual[0]) if is_cut else fewest
+    if CASES_TO_A_STRAY * len(shorter) <= 2 * len(cases):
+        return fewest
+    return fewest._replace(words=max(fewest.words, min(usual[0], max(shorter) + 1)))
