@@ -330,3 +330,27 @@ Only the tests that it changed were run. It ran no part of the outside check.
 | `--offline`, patients on charts, mocks and signatures | As strict | No assertion was lost. Refusals with no hubs have tests of their own. |
 
 The new test files were read too. None asserts nothing, and none was seen to rest on tight timing: their clocks are simulated, or their limits grow with the time that has passed.
+
+## The last fixes, from `213cf3fc` to `fdc1e146`
+
+A second reader, who wrote none of them, read every change to an existing test, and `be2bccc4`. Nothing was run. Four are looser, and none is wrong.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `files/test_phenopackets.py` | **Looser; mostly with the product** | Packets are converted as in 0.7.0 again, and most cases are now strict known issues with a README line. Two faults came back with neither. `time_at_last_encounter` in snake case was refused, and is now ignored, so an infant gets adults' ranges: its case was deleted. A negative result given only as `NCIT:C38757` was absent, and a passing test now requires "sought". Also, the age `P0.25Y` went, and is now refused, and the infant's known issue asks only for no "high", where it had the exact reading. |
+| `hub/test_wrong_clocks.py`: an hour of slow clocks | **Looser in part; no product change needs it** | It gained a check that replies expire. It lost those that a new day is sealed, and that summaries are held on day 90 and gone on day 91. No other test in the file checks those after a slow clock. Keep the old test beside the new one. |
+| `simulation/test_services.py` | **Looser; partly with the product** | Its questions were wholly unknown words, which hubs now refuse, so each keeps its real words too. The same commit makes refused questions count toward `questions_unusual`. No test was found for that, and the old questions were the case for it. |
+| `simulation/test_secret_cases.py`, in `be2bccc4` | Stricter with an epoch; **slightly looser** with a trial | The old test was wrong to ask only hub-0. With an epoch, hubs must now recover unaided. With a trial it always resumes, so it would pass if hubs waited and none said why. Assert that some hub names `hub resume`, unless all vote. The last check is the same. |
+| `end_to_end/test_guide.py` | As strict, of a rule that changed | Later cases now face a lot that depends on the time, so exactly 667 became 481 to 585. That is 534 and about six deviations, and it rules out both 667 and 267. `hub/guide/test_lots.py` checks the share. |
+| `simulation/test_reference_documents.py` | As strict, of a rule that changed | Leads for an overlong list come from its start alone, as the guarantees say. They must now equal that set, in order. It no longer asks that they hold the right answer, which leads don't promise. |
+| `hub/test_wrong_clocks.py`: a new disk | As strict | The other hub is now down while the disk is wiped, which is the harder order. The assertion is the same. |
+| `simulation/test_bridges.py` | As strict | Full sets hold the earlier ones, so the new assertion implies the old. |
+| `clusters.py`, `hub/Ask.java`, `hub/test_reasons.py`, `hub/muting/test_ramps.py`, `end_to_end/test_sign_on.py` | As strict | Questions use words that hubs now require. No limit, seed or assertion changed. |
+| `reading/test_clauses.py` | As strict, of a rule that changed | The frozen digest changed with a reader that is not yet released. Only readings were added. |
+| `epoch/test_orders.py`, `test_late_grants.py`, `hub/test_audit_copies.py`, `page/stage.py` | As strict | A stand-in's signature, a real issuer, a real calibration, and a wait for the stored epoch before a test begins. |
+| `known_issues/test_lasting_credentials.py` | Stricter | The link must last 3 s, so a brief try no longer passes for a fix. |
+| `cds/test_cards.py`, `hub/test_cohorts.py`, `test_metering.py`, `test_borrowed_proofs.py`, `test_unsaid_notes.py`, `test_audit_summaries.py`, `node/test_catalogues.py`, `test_record_details.py`, `reading/notes.py`, `test_values.py`, `wire/test_logging.py` | Stricter | The old cases stay, with more cases or more exact assertions. |
+| The other changed files | As strict | Only new tests and their imports. No file was deleted. |
+
+All four were then mended as the reader asked. The packets' two faults are known issues, with tests. The old test of slow clocks is back beside the new one.
+The old questions of `test_services.py` are a second case, and must be refused and raise the alert. Before it resumes, `test_secret_cases.py` requires a hub's advice to do so.

@@ -42,6 +42,14 @@ async def test_a_brief_jump_of_every_clock_stops_neither_sealing_nor_expiry(a, b
 
 
 @story(1)
+async def test_an_hour_of_slow_clocks_stops_neither_sealing_nor_expiry(hub):
+    await asyncio.sleep(3)
+    with clocks_off_by(-100):
+        await asyncio.sleep(3_610)
+    await check_that_a_new_day_is_sealed_and_expires(hub)
+
+
+@story(1)
 async def test_an_hour_of_slow_clocks_delays_no_later_expiry(hub):
     hub.settings = {"keep_replies_days": 2}
     await hub.restart()

@@ -1,5 +1,6 @@
 """Phenopackets that are misread in silence, in cases and questions alike."""
 
+import msgspec
 import pytest
 
 from tests.files.test_phenopackets import age, levels, measured, worded
@@ -60,3 +61,19 @@ def test_a_packets_own_range_and_any_worded_result_are_read(test, right):
     [said] = levels(test)
     with the_fault():
         assert said.startswith(right)
+
+
+def test_an_age_in_snake_case_is_read_or_refused():
+    try:
+        [said] = levels(measured("8867-4", 140), time_at_last_encounter=age("P3M"))
+    except msgspec.ValidationError:
+        return
+    with the_fault():
+        assert said == "no abnormal heart rate"
+
+
+def test_a_negative_result_with_only_its_code_is_absent():
+    result = {"ontologyClass": {"id": "NCIT:C38757"}}
+    [said] = levels({"assay": {"label": "Culture"}, "value": result})
+    with the_fault():
+        assert said == "no Culture"

@@ -42,6 +42,14 @@ def test_p1_a_hub_that_is_cut_off_shows_no_case_though_it_freezes_no_guide(netwo
     assert "calibrating on" not in network.cluster.processes["hub-0"].log.read_text()
 
 
+def what_it_says(cluster, hub):
+    try:
+        status = cluster.status(hub)
+    except ConnectionError as refusal:
+        return str(refusal)
+    return "voting" if status.voting else str(status.alerts)
+
+
 @pytest.mark.parametrize("is_trial", [False, True], ids=["an epoch", "a trial"])
 def test_p1_no_case_is_secret_again_once_the_replicas_have_lost_their_disks(network, is_trial):
     cluster = network.cluster
@@ -53,6 +61,8 @@ def test_p1_no_case_is_secret_again_once_the_replicas_have_lost_their_disks(netw
     cluster.restart(*cluster.hubs, wait=False)
     time.sleep(20)
     if is_trial:  # with no epoch, nodes keep only a mark
+        told = [what_it_says(cluster, hub) for hub in cluster.hubs]
+        assert all(each == "voting" for each in told) or "hub resume" in str(told), told
         network.command("hub", "resume", cluster.directory)
     eventually(lambda: all(cluster.status(hub).voting for hub in cluster.hubs))
     with network.client() as client, pytest.raises(Refusal, match="nodes have seen other cases"):

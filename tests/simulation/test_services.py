@@ -9,7 +9,7 @@ from urllib.request import Request, urlopen
 import pytest
 from msgspec.structs import replace
 
-from concordance.client.errors import Conflict, Forbidden, NotCalibrated, NotFound
+from concordance.client.errors import Conflict, Forbidden, NotCalibrated, NotFound, NotProven
 from concordance.lab.chaos.history import Fault
 from concordance.measure.load.recheck import recheck
 from concordance.wire.api import BRIDGE_S, CalibrationRequest, TokenRequest
@@ -198,6 +198,17 @@ def test_answers_are_recorded_explained_sampled_and_confirmed_in_their_own_servi
         live = client.status(service="few").live_coverage
         assert live.sampled == live.confirmed == drawn
         assert client.status().live_coverage is None
+
+
+def test_questions_that_are_refused_for_their_words_raise_the_alert(consortium):
+    add_lists(consortium)
+    with consortium.client("hub-1") as client:
+        for case in with_lists(consortium, "heldout")[:30]:
+            odd = codecs.encode(case.question.lower(), "rot13")
+            with pytest.raises(NotProven):
+                client.ask(odd, case.candidates, service="lists")
+        [alert] = client.status().alerts
+        assert alert.startswith("questions_unusual: in the service lists, ")
 
 
 def test_each_service_has_its_own_alerts_and_metrics(consortium):

@@ -118,7 +118,10 @@ class Round:
         expect(f"G3 after {self.traffic.phase}", is_back and now() < until, [outcomes, is_back])
 
     def answers(self, hub):
-        return self.rig.call(hub, "/v1/answers", {"question": "fever " * 16})[0] == 200
+        return (
+            self.rig.call(hub, "/v1/answers", {"question": self.rig.heldout[0]["question"]})[0]
+            == 200
+        )
 
 
 synth = ["--hospitals", 10, "--documents", 1500]
