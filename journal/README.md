@@ -33,6 +33,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Naming a whole stratum](brief-answers.md)
 - [The order within a set](order.md)
 - [Cohorts: which questions share cutoffs](cohorts.md)
+- [A question's length, in the words that are scored](scored-lengths.md)
 - [Which list lengths a calibration vouches for](list-lengths.md)
 - [Open epochs](open-epochs.md)
 - [Which labelled cases count](labelled-cases.md)
@@ -69,6 +70,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A client that queues, and leaves a slow hub](client-backlog.md)
 - [Load must not spend the budget](overload.md)
 - [Sharing the nodes' time between tokens](sharing-nodes.md), and [a flood of plug-ins](plug-in-floods.md)
+- [Charging for time](charging-for-time.md)
 - [How fast a calibration asks](calibration-pace.md)
 - [`status` shows a scorer that fails every question](failing-scorers.md)
 
@@ -80,6 +82,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The counted scorer: synonyms, look-alikes, and no descent](counted-scorer.md)
 - [A better scorer with nothing shared](unshared-scorer.md)
 - [A hospital's table of counts](tables.md)
+- [Fillers and the floor](fillers-and-the-floor.md)
 - [The scorer on text that it was not tuned for](scorer-workloads.md)
 - [Snoopers on a fitted model](fitted-snoopers.md)
 - [Snapshots of format 2](snapshot-migration.md)
@@ -95,6 +98,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [`doctor` plants patients](planted-patients.md)
 - [Reading clinical text](reading.md)
 - [Reading a question once, into findings](findings.md)
+- [A clause is read wholly, or flagged](clauses.md)
 - [Reading values as high, low or normal](values.md)
 - [A vocabulary that rewords the question](vocabulary.md)
 - [Trying vocabularies, Phenopackets and values as a user](trying-codes-and-values.md)
@@ -131,6 +135,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [A reserve for restarted nodes](reserve.md)
 - [Scoring one hospital alone, and holding back a bad night](one-row-alone.md)
 - [Two things kept outside the epoch protocol](replays-and-orders.md)
+- [One signed statement of who the replicas are](one-statement.md)
 - [Moving a hub](moving-hubs.md)
 - [Answering-only hubs](answering-hubs.md)
 - [The audit record on a full disk](audit-disk.md)
@@ -138,6 +143,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The audit record as a journal that hubs push](audit-journal.md)
 - [One lost disk loses nothing](one-lost-disk.md)
 - [A long history, in segments](segments.md)
+- [Expiry and the archive](expiry-and-the-archive.md)
 - [A second reading of segments](segments-second-reading.md)
 - [A disk that hangs](hung-disks.md)
 - [Erasing text from a disk](erasing-from-disk.md)
@@ -225,6 +231,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Breaking the audit record, the exclusions and the case ids](breaking-records-and-cases.md)
 - [Running the tests in lanes](test-lanes.md)
 - [A second reading of the tests that moved or changed](moved-tests-second-reading.md)
+- [Making the loosened tests strict again](strict-again.md)
 - [End to end: 43 processes under attack](end-to-end.md)
 - [The test cluster: knowing its processes, its ports and when it is ready](test-cluster.md)
 - [Synthetic data that stays hard](synthetic-data.md)
