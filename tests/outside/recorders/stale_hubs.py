@@ -119,7 +119,7 @@ class Round:
 
     def answers(self, hub):
         return (
-            self.rig.call(hub, "/v1/answers", {"question": self.rig.heldout[0]["question"]})[0]
+            self.rig.call(hub, "/v1/answers", {"question": next(self.traffic.cases)["question"]})[0]
             == 200
         )
 
