@@ -48,6 +48,9 @@ liars silent. An earlier run of it gave 163 ms, on the first version. In the scr
 The first benchmark let the liars count while they flooded. Their replies then waited behind their own messages, which is a stall, and two floods had a
 p99 of 530 and 590 ms, against 80 and 120. All were answered. Liars can stall with no flood, so that is the cost of the wait for late nodes, and stays.
 
-**Costs.** While few others wait, a node's replays or refill get 5% of the hub. So a lone plug-in with a quick scorer takes up to 20 times as long to
+**An idle hub holds back no errand.** At first it did, and `test_demo.py` found that: two restarted nodes had not finished their replays after 20 s,
+where 0.7.0 took 4.5 s. The share protects questions, so the second line now rests only within 2 s of one. Liars can thus keep an idle hub's core busy, as in 0.7.0.
+
+**Costs.** While questions come in and few others wait, a node's replays or refill get 5% of the hub. So a lone plug-in with a quick scorer takes up to 20 times as long to
 count after a restart. By the replays' rate above that is about 10 s for 2,500 cases, where it was under 1 s. An honest node that has spent its
 5 ms waits about 7 ms for each message, times the members in the line. The path of a question gains one test of an empty dictionary for each group of blocks.

@@ -165,6 +165,20 @@ def test_more_members_than_the_budget_wait_for_no_rest(clock):
     asyncio.run(main())
 
 
+def test_an_idle_hub_holds_back_messages_and_no_errand(clock):
+    async def main():
+        meters = Meters()
+        meters.is_idle = lambda: True
+        clock.monotonic = lambda: 0  # so no rest ever ends
+        for account in [meters["a"].errands, meters["a"].messages] * 2:
+            account.charge(1)
+        await asyncio.wait_for(meters["a"].errands.turn(), 30)
+        message = asyncio.create_task(meters["a"].messages.turn())
+        assert not (await asyncio.wait([message], timeout=0.05))[0]
+
+    asyncio.run(main())
+
+
 def test_errands_pay_for_their_own_steps_and_threads_and_for_nothing_between(clock):
     def spend(amount_s):
         clock.spent_s += amount_s

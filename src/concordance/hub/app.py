@@ -109,6 +109,7 @@ class Hub:
         links = NodeLinks(consortium, orders, pins, name_keys)
         pump = Pump()
         fanout = Fanout(links, pump)
+        links.meters.is_idle = fanout.is_idle
         saved = read_replays(config.data_dir)
         links.marks.heard.update(saved.exclusion_marks)
         links.marks.tell = peers.tell_marks

@@ -54,7 +54,11 @@ class Meters(dict[str, "Meter"]):
 
     def __init__(self) -> None:
         self.has_honest: Callable[[Collection[str]], bool] = bool  # among these, for certain
-        self._lines = [Turns(lambda names: self.has_honest(names)) for _ in range(2)]
+        self.is_idle: Callable[[], bool] = bool  # errands then hold back no question
+        self._lines = [
+            Turns(lambda names: self.has_honest(names)),
+            Turns(lambda names: self.is_idle() or self.has_honest(names)),
+        ]
 
     async def turn_among(self, name: str, waiting: Collection[str]) -> None:
         """An errand's turn, for work in which those that are `waiting` queue by themselves."""

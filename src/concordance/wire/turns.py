@@ -29,8 +29,8 @@ _SHORTEST_REST_S = 0.001
 class Turns:
     """One line, in which each member has at most one place."""
 
-    def __init__(self, has_honest: Callable[[Collection[str]], bool]) -> None:
-        self._has_honest = has_honest
+    def __init__(self, may_all_go: Callable[[Collection[str]], bool]) -> None:
+        self._may_all_go = may_all_go
         self._waiting: dict[str, asyncio.Event] = {}  # in the order in which they came
         self._is_moving = False
         self._free_s = 0.0
@@ -38,7 +38,7 @@ class Turns:
     async def wait(self, name: str) -> None:
         """Returns when it is this member's turn, and never in this turn of the loop."""
         self._waiting[name] = turn = asyncio.Event()
-        if self._has_honest(self._waiting):
+        if self._may_all_go(self._waiting):
             self._free_s = 0.0
             while self._waiting:
                 asyncio.get_running_loop().call_soon(self._waiting.popitem()[1].set)

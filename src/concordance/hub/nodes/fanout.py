@@ -50,6 +50,7 @@ from concordance.wire.pump import Blocks, Owed, Pump
 from concordance.wire.sealed_names import SEAL_BYTES
 
 _MAX_BATCH_BYTES = 1 << 20
+_IDLE_S = 2.0
 _MOST_BYTES_EACH, _BESIDE_A_QUESTION = 4, 8  # of a character, and in characters
 
 _RESPONSES = Replies, Decline, LoadReport
@@ -104,6 +105,7 @@ class Fanout:
         self._callers = CallerNames(links, self._loop)
         # Nodes' records tell questions apart by hub and id, so no two runs may use the same ones.
         self._ids, self._numbers = itertools.count(1 + secrets.randbits(48)), itertools.count(1)
+        self._live_s = float("-inf")
         self._unsent: dict[tuple[Panel, tuple[str, ...], bool], list[_Asking]] = {}
         self._unsent_bytes = 0
         self._send_is_due = False
@@ -188,6 +190,10 @@ class Fanout:
 
         return Aside(asking.settled, replies, asking.question)
 
+    def is_idle(self) -> bool:
+        """Whether no live question has been sent lately."""
+        return time.monotonic() - self._live_s > _IDLE_S
+
     def usual_waits_s(self, service: str) -> dict[str, float]:
         """How long each linked node has lately taken over the service's live questions."""
         return self._timers[service].usual_waits_s()
@@ -208,6 +214,7 @@ class Fanout:
             if panel.epoch >= CALIBRATION:  # a replay goes to one node
                 self._batching.note_sent(time.monotonic(), len(links))
             if panel.epoch > 0:
+                self._live_s = time.monotonic()
                 self.admission.keep_reports_of(links, panel.muted)
                 self._callers.tell_if_due()
             states = [NodeState.PENDING] * len(panel.names)
