@@ -168,7 +168,7 @@ def test_more_members_than_the_budget_wait_for_no_rest(clock):
 def test_an_idle_hub_holds_back_messages_and_no_errand(clock):
     async def main():
         meters = Meters()
-        meters.is_idle = lambda: True
+        meters.is_idle, meters.has_honest = lambda: True, lambda names: False
         clock.monotonic = lambda: 0  # so no rest ever ends
         for account in [meters["a"].errands, meters["a"].messages] * 2:
             account.charge(1)
