@@ -50,6 +50,8 @@ shorter cases keeps only what slack is above their words, since that is where pa
 - **A template supplied the known words.** "71-year-old woman with CODE, CODE for 5 months. What is the likely cause?" had nine, and was covered 0% of the time.
   My benchmark had coded whole clauses, template and all. A third count leaves out numbers, and words that over a quarter of the cases use. On general hospitals it
   took refusals from 7 of 20,000 to 10.
+  With 500 cases it refused 3 of 1,000 like questions, whose findings were all rare, and `test_costly_candidates.py` failed. Where the limit is one word,
+  any plain word now meets it, and no code does. So in such a consortium a template with an idle word passes again.
 - **199 cases with no scored word crashed the division.** I had dropped the test's case with the form `unread`. They are now in no cohort.
 - **One refusal can end a p99.** In the main job on seed 5531, a hot question is among those few, so 60 of 3,532 are refused.
 

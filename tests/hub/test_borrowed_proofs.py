@@ -162,6 +162,18 @@ def test_p1_a_template_with_unknown_codes_or_no_finding_has_too_few_known_words(
         assert known.lacking(asked(found), 0).telling < 2
 
 
+def test_cases_that_know_few_findings_refuse_codes_and_no_rare_finding():
+    def asked(found):
+        return f"30-year-old woman with {found} for 5 months. What is the likely cause?"
+
+    cases = [CalibrationQuestion(asked(f"sign{n % 20} and rare{n}"), (), 0) for n in range(300)]
+    known = KnownWords(cases, cohorts_for(cases, 199), READER)
+    assert known.fewest[0].telling == 1
+    assert not known.lacking(asked("halitosis and anti-Ne21"), 0)
+    for found in "ICD10:R7795 and SNOMED:79879001", "R19.6 and R14", "that and this":
+        assert known.lacking(asked(found), 0).telling == 0
+
+
 @pytest.mark.parametrize("read", [0, 1_000])
 def test_cases_with_no_scored_word_are_in_no_cohort(read):
     texts = [typed(SIGNS[:8])] * read + ["Paciente con tos, sin fiebre."] * 220

@@ -8,6 +8,7 @@ That list comes from the cases that set the cutoffs, so it must not choose a coh
 would be no fair sample of the cohort's questions. It only ever refuses, which adds no miss.
 """
 
+import re
 from collections import Counter
 from collections.abc import Sequence
 from itertools import chain
@@ -29,6 +30,7 @@ _LINKING_WORDS = """
 _LINKS = {term_of(stem(each)) for each in _LINKING_WORDS.split()}
 # A template's words and a patient's age are in most questions, whatever else those say.
 _MOST_TELLING_SHARE = 1 / 4  # of the cases
+_PLAIN_WORD = re.compile(r"(?<![^\s\"(])[a-z]{4,}(?=[.,;?)]?(?:\s|\"|$))")  # no part of a code
 _NUMBERS = {term_of(str(each)) for each in range(1_000)}
 
 
@@ -68,7 +70,12 @@ class KnownWords:
     def lacking(self, question: str, place: int) -> Known | None:
         """What the question has, if that is too little for the cohort at that place."""
         scored, fewest = scored_in(question, self._reader), self.fewest[place]
-        has = self._among(self._known, *scored.terms())
+        every, present = scored.terms()
+        has = self._among(self._known, every, present)
+        if (has.telling, fewest.telling) == (0, 1):
+            # The cases then know so few findings that a like question may name only others.
+            plain = {term_of(stem(each)) for each in _PLAIN_WORD.findall(question.lower())}
+            has = has._replace(telling=int(bool(plain & present - self._dull - _LINKS)))
         return None if scored.length and all(map(ge, has, fewest)) else has
 
     def _among(self, known: set[int], every: set[int], present: set[int]) -> Known:
