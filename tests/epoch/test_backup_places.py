@@ -19,7 +19,7 @@ def run_command(store, name):
     with mock.patch.multiple(
         backup,
         _open=lambda _: (mock.Mock(), store, None),
-        _replicas=lambda _: 1,
+        _book=lambda _: mock.Mock(consortium=mock.Mock(hubs=["hub-0"]), answering=()),
         interrupt_on_signals=tuple,
     ):
         backup.back_up_hub(None, name)
