@@ -118,27 +118,16 @@ class Bench:
             cluster.restart("new")
             command(cluster, "hub", "remove", cluster.directory, cluster.hubs[0], "--stolen")
 
-    def patch(self, title="Every node restarts with a model of 40 ms"):
+    def patch(self):
         for name in self.cluster.nodes:
             self.cluster.set_environment(name, {QUESTION_S: "0.04"})
         self.cluster.stop(*self.cluster.nodes)
-        with self.row(f"{title}, from their start"):
+        with self.row("Every node restarts with a model of 40 ms, from their start"):
             self.begin(*self.cluster.nodes)
         self.settle()
         for name in self.cluster.nodes:
             self.cluster.set_environment(name, {})
         self.begin(*self.cluster.nodes)
-
-    def reserve(self):
-        self.allow_reserve(True)
-        self.patch("The same, with a reserve")
-        self.allow_reserve(False)
-
-    def allow_reserve(self, is_on):
-        for hub in self.cluster.hubs:
-            self.cluster.configure(hub, reserve_for_restarts=is_on)
-            self.begin(hub)
-            self.settle()
 
     def suspension(self):
         cluster, after_s = self.cluster, self.options.after
@@ -164,7 +153,7 @@ class Bench:
 
 
 # The last two are for good, so run "replace" by itself.
-OUTAGES = "hubs", "nodes", "power", "two", "patch", "reserve", "suspension", "retire", "replace"
+OUTAGES = "hubs", "nodes", "power", "two", "patch", "suspension", "retire", "replace"
 
 
 def main():

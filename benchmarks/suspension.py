@@ -1,4 +1,4 @@
-"""What a suspension or a reserve costs in the size of sets, and what the rank's payment buys.
+"""What a suspension costs in the size of sets, and what the rank's payment buys.
 
     python benchmarks/suspension.py SCORES [--nodes 250 --cases 25000]
     python benchmarks/suspension.py SCORES --steered
@@ -19,7 +19,6 @@ from msgspec.structs import replace
 from planes import QUESTIONS_FOR_SIZES, chosen, resampled
 from ramps import tables_in
 
-from concordance.epoch.reserve import reserve_for
 from concordance.epoch.rule import rank_in
 from concordance.lab.liars.suspending import steered_coverage
 from concordance.merge.limits import default_budget, slack_of
@@ -60,8 +59,6 @@ def sizes(options):
         draft = replace(record, suspended=tuple(names[seat] for seat in order[:count]))
         row(f"{count} suspended", draft, rank_in(draft, options.cases))
         row(f"{count} suspended, after a calibration without them", draft, record.rank)
-    draft = replace(record, reserve=reserve_for(record.alpha))
-    row("a reserve", draft, rank_in(draft, options.cases))
 
 
 def steered(options):

@@ -1,5 +1,7 @@
 # A reserve for restarted nodes
 
+**This was removed in 0.8.0.** [Its fault](bugs/reserve-let-changed-nodes-count.md) says why.
+
 **The problem.** A restarted plug-in is missing until it has repeated every stored reply, which is 1,000 to 2,000 cases. At 40 ms
 each, a patch night stopped the answers for 47 s to over 205 s. The target was 15 s, which is 375 cases, with no changed node counting.
 

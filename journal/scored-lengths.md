@@ -53,7 +53,9 @@ shorter cases keeps only what slack is above their words, since that is where pa
   With 500 cases it refused 3 of 1,000 like questions, whose findings were all rare, and `test_costly_candidates.py` failed. Where the limit is one word,
   any plain word now meets it, and no code does. So in such a consortium a template with an idle word passes again.
 - **199 cases with no scored word crashed the division.** I had dropped the test's case with the form `unread`. They are now in no cohort.
-- **One refusal can end a p99.** In the main job on seed 5531, a hot question is among those few, so 60 of 3,532 are refused.
+- **One refusal can end a p99.** In the main job on seed 5531, a hot question is among those few, so 60 of 3,532 are refused. I first blamed the known words. It is the length: that
+  question has 7 scored words and two findings, and the cohort begins at 8. Of the 10 refused in 20,000, five are too short and five lack known words, and all have two findings.
+  Beginning at the shortest case would answer it. It would also answer more cut questions, of which 65% already pass and which are covered least, so the limit stays.
 
 ## What it costs
 

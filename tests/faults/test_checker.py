@@ -81,19 +81,6 @@ def faults_of(history, words):
     return [each for each in check(history) if words in each.detail]
 
 
-@pytest.mark.parametrize("first", [False, True], ids=["start", "end"])
-def test_p6_a_reserve_excuses_only_a_rule_that_differs_in_nothing_else(history, first):
-    history.bridge_s = 60
-    history.epochs[2 - first].summary.reserve = 0.025
-    assert faults_of(history, "lacks the sets of epoch 1")
-    history.epochs[2] = copy.deepcopy(history.epochs[1])
-    summary = history.epochs[2].summary
-    summary.number, summary.rank = 2, summary.rank + (1 if first else -1)
-    assert faults_of(history, "lacks the sets of epoch 1")
-    summary.reserve = 0 if first else 0.025
-    assert not faults_of(history, "lacks the sets of epoch 1")
-
-
 @pytest.mark.parametrize(
     ("before", "after", "is_excused"), [(0, 2, False), (0, 3, True), (1, 3, False), (3, 0, False)]
 )

@@ -1,4 +1,4 @@
-"""Where suspensions, reserves, services and changes of replicas meet each other, and restores."""
+"""Where suspensions, restarts, services and changes of replicas meet each other, and restores."""
 
 import time
 
@@ -41,7 +41,7 @@ def both_sets(consortium):
 
     def is_plain():
         found = works(lambda: summaries(consortium).values())
-        return found and not any(e.suspended or e.muted or e.bridges or e.reserve for e in found)
+        return found and not any(e.suspended or e.muted or e.bridges for e in found)
 
     eventually(is_plain, 180)
     eventually(lambda: not any(e.missing for e in consortium.cluster.status("hub-1").nodes), 60)
@@ -153,12 +153,9 @@ def test_a_guide_outlasts_a_calibration_and_a_revert_across_a_suspension(network
         sets_that_cover(client)
 
 
-def test_every_service_has_its_reserve_while_members_are_suspended(make_consortium, tmp_path):
+def test_slow_plug_ins_restart_together_while_members_are_suspended(make_consortium, tmp_path):
     write_workload(tmp_path, hospitals=6, documents=300, seed=0, plain=True)
     consortium = make_consortium(tmp_path, budget=1, scorer=FACTORY, bridge_s=5)
-    for name in consortium.hubs:
-        consortium.cluster.configure(name, reserve_for_restarts=True)
-        consortium.cluster.restart(name)
     cluster, before = consortium.cluster, both_sets(with_two_services(consortium, 1_000))
     with consortium.during(Fault("kill", tuple(consortium.nodes[:2]))):
         first_answer(consortium, 30)
@@ -167,8 +164,7 @@ def test_every_service_has_its_reserve_while_members_are_suspended(make_consorti
             cluster.configure(name, scorer=ScorerConfig(FACTORY))  # one call at a time
         cluster.stop(*staying)
         cluster.restart(*staying, wait=False)
-        eventually(lambda: all(e.reserve for e in summaries(consortium).values()), 45)
-        assert len(first_answer(consortium, 10)[0].suspended) == 2
+        assert len(first_answer(consortium, 150)[0].suspended) == 2
         for name in staying:
             world.host(name).scoring_s = 0
     assert both_sets(consortium) == before

@@ -7,7 +7,6 @@ import pytest
 from concordance.client.errors import Refusal, Unreachable
 from concordance.lab.synth.workload import write_workload
 from concordance.node.config import ScorerConfig
-from tests.clusters import eventually
 from tests.simulation.machine.scheduler import world
 from tests.simulation.plug_in import FACTORY
 
@@ -25,14 +24,6 @@ def by_default(make_consortium, tmp_path):
         world.host(name).scoring_s = QUESTION_S
         consortium.cluster.configure(name, scorer=ScorerConfig(FACTORY))  # one call at a time
     return consortium
-
-
-@pytest.fixture
-def consortium(by_default):
-    for hub in by_default.hubs:
-        by_default.cluster.configure(hub, reserve_for_restarts=True)
-        by_default.cluster.restart(hub)
-    return by_default
 
 
 def seconds_to_answer(consortium, limit_s):
@@ -58,35 +49,3 @@ def test_p1_by_default_no_node_counts_before_it_has_repeated_every_case(by_defau
     print(f"answered after {took_s:.1f} s")
     assert took_s >= 1_000 * QUESTION_S
     assert epoch_of(by_default).number == before.number
-
-
-@pytest.mark.parametrize("with_hubs", [False, True], ids=["nodes", "hubs too"])
-def test_answers_are_back_in_15_s_and_the_rank_pays_meanwhile(consortium, with_hubs):
-    before, names = epoch_of(consortium), [*consortium.nodes, *consortium.hubs * with_hubs]
-    consortium.cluster.stop(*names)
-    consortium.cluster.restart(*names, wait=False)
-    took_s = seconds_to_answer(consortium, 60)
-    print(f"answered after {took_s:.1f} s")
-    assert took_s < 15
-    assert epoch_of(consortium).reserve == 0.025
-    assert epoch_of(consortium).rank < before.rank / 2
-    began_s = time.monotonic()
-    while epoch_of(consortium).reserve:
-        assert time.monotonic() - began_s < 60
-        consortium.ask(index=int(time.monotonic() - began_s))
-        time.sleep(1)
-    print(f"the reserve lasted {time.monotonic() - began_s:.1f} s")
-    answer = consortium.ask()
-    assert (epoch_of(consortium).rank, answer.bridged, answer.missing) == (before.rank, False, [])
-
-
-def test_no_reserve_is_taken_while_enough_nodes_count_or_their_checks_are_quick(consortium):
-    first = consortium.ask().epoch
-    consortium.cluster.restart(consortium.nodes[0], wait=False)
-    time.sleep(2)
-    eventually(lambda: not consortium.ask().missing, 60)
-    for name in consortium.nodes:
-        world.host(name).scoring_s = QUESTION_S / 20
-    consortium.cluster.restart(*consortium.nodes)
-    time.sleep(10)
-    assert consortium.ask().epoch == first

@@ -296,7 +296,7 @@ class EpochRecord(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     waives_floor: bool = False  # an operator has, so a guide may be used with none
     # Members that keep their rows, but are neither asked nor missing. See epoch/suspension.py.
     suspended: tuple[str, ...] = ()
-    # The share of questions that restarted members may score otherwise. See epoch/reserve.py.
+    # A share of the miss rate that the rank leaves unused. Only release 0.7.0 made such epochs.
     reserve: float = 0.0
     service: str = DEFAULT_SERVICE
     changed_in: int = 0  # the last epoch that changed this service, unless this one does

@@ -53,7 +53,6 @@ from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
 from concordance.hub.listening import LinkListener
-from concordance.hub.members.reserving import Reserving
 from concordance.hub.members.suspending import Suspending
 from concordance.hub.muting.driver import Muting
 from concordance.hub.muting.outages import Outages
@@ -115,11 +114,7 @@ class Hub:
         links.marks.tell = peers.tell_marks
         peers.marks, peers.on_marks = links.marks.heard, links.hear_marks
         drift = DriftCheck(links, fanout, saved.caught, saved.cleared, saved.passed)
-        drift.tell, drift.expects_reserve = peers.tell_of_replays, config.reserve_for_restarts
-        if config.is_replica:
-            drift.own_share = slice(
-                sum(e < config.name for e in peers.names), None, len(peers.names) + 1
-            )
+        drift.tell = peers.tell_of_replays
         peers.on_replays, peers.of_replays = drift.hear, drift.findings
         replication = Replication(consortium, signing_key, config.data_dir, peers, orders)
 
@@ -186,7 +181,6 @@ class Hub:
                 calibrator,
                 Promoter(own, links, peers, confirmations, calibrator),
                 Muting(own, outages, orders, config.automatic_muting),
-                Reserving(own, links, may_begin=config.reserve_for_restarts),
                 LiveWatch(confirmations.sample if audit else None, own.service),
                 ListLengths(),
             )

@@ -90,12 +90,7 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     alpha: Annotated[float, Meta(gt=0, lt=1)] = 0.05
     automatic_muting: bool = True
     automatic_rescoring: bool = True  # see hub/calibration/returning.py
-    # Lets restarted plug-ins count after a sample of their cases, if too many restart together to
-    # answer: at 40 ms a question, the outage falls from over 40 s to about 15. Off because a node
-    # that has changed on other cases counts meanwhile, and a retry may then get only 92.5%. Turn it
-    # on, at every hub, if nodes can't restart a few at a time and an outage costs you more than
-    # that. See journal/reserve.md.
-    reserve_for_restarts: bool = False
+    reserve_for_restarts: bool | None = None  # every stored kit of release 0.7.0 has it
     # For how long a change of epoch also serves the earlier sets: see epoch/bridge.py. With 0 a
     # change pays off at once, but a question that is asked again across it may get under 95%.
     bridge_s: Annotated[float, Meta(ge=0, le=3_600)] = BRIDGE_S
@@ -122,6 +117,8 @@ class HubConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.is_replica and self.signing_key is None:
             raise ValueError(f"[consortium] lists {self.name}, so it needs a `signing_key`")
+        if self.reserve_for_restarts:
+            raise ValueError("take out `reserve_for_restarts`, which let changed nodes count")
 
     @property
     def is_replica(self) -> bool:

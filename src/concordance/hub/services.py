@@ -14,7 +14,6 @@ from concordance.hub.epochs.lifecycle import Epochs, ProposalOutcome, no_such_se
 from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.epochs.service_epochs import ServiceEpochs
 from concordance.hub.faults import keep_going
-from concordance.hub.members.reserving import Reserving
 from concordance.hub.muting.driver import Muting
 from concordance.hub.nodes.outcome import Asked, Outcome
 from concordance.hub.refusal import HubRefusal
@@ -29,7 +28,6 @@ class Service:
     calibrator: Calibrator
     promoter: Promoter
     muting: Muting
-    reserving: Reserving
     live_watch: LiveWatch
     list_lengths: ListLengths
 
@@ -37,7 +35,6 @@ class Service:
         """Its duties, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(keep_going("reviewing live traffic", self.muting.run))
-            tasks.create_task(keep_going("watching restarted members", self.reserving.run))
             tasks.create_task(keep_going("proving on confirmed cases", self.promoter.run))
 
 

@@ -632,7 +632,7 @@ class EpochSummary(Struct, kw_only=True):
     steps: tuple[int, ...] = ()  # each member's own, in place of the ramp
     bridges: tuple[int, ...] = ()  # the earlier epochs whose sets it also serves
     suspended: tuple[str, ...] = ()  # members that are not asked, and use none of the budget
-    reserve: float = 0.0  # of `alpha`, set aside for restarted members that still prove themselves
+    reserve: float = 0.0  # of `alpha`, left unused in some epochs of release 0.7.0
     service: str = DEFAULT_SERVICE
     last_change: int = 0  # the number of the last epoch that changed this service
 

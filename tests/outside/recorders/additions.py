@@ -281,22 +281,16 @@ def every_slow_plug_in_restarts(rig):
     report = rig.calibrate("hub-0", CASES_AT_FIRST, is_open=True, guide=False, force=True)
     assert report.get("outcome") == "acknowledged", report
     until(lambda: not epoch(rig)["bridges"], 90)
-    for is_allowed in False, True:
-        rig.kill(rig.nodes)
-        restart(rig, rig.hubs, reserve_for_restarts=is_allowed)
-        for node in rig.nodes:
-            (rig.data(node) / "script.json").write_text(json.dumps({"delay_s": SCORING_S}))
-        since = now()
-        rig.start(rig.nodes)
-        is_back = until(lambda: "answers" in ask(rig, rig.heldout[0]), 200)
-        waited_s, found = now() - since, epoch(rig)
-        cases, miss = (273, 0.025) if is_allowed else (CASES_AT_FIRST, 0.05)
-        is_paid = found["rank"] <= highest_rank(CASES_AT_FIRST, miss, 0.001)
-        is_sound = is_back and is_paid and waited_s > cases * SCORING_S
-        said = f"{waited_s:.0f} s, rank {found['rank']}, reserve {found['reserve']}"
-        passed = is_sound and bool(found["reserve"]) == is_allowed
-        expect(f"S7 MS4 with {'a' if is_allowed else 'no'} reserve", passed, said)
-    expect("S7 the reserve ends", until(lambda: not epoch(rig)["reserve"], 200))
+    rig.kill(rig.nodes)
+    for node in rig.nodes:
+        (rig.data(node) / "script.json").write_text(json.dumps({"delay_s": SCORING_S}))
+    since = now()
+    rig.start(rig.nodes)
+    is_back = until(lambda: "answers" in ask(rig, rig.heldout[0]), 200)
+    waited_s, rank = now() - since, epoch(rig)["rank"]
+    is_paid = rank <= highest_rank(CASES_AT_FIRST, 0.05, 0.001)
+    is_sound = is_back and is_paid and waited_s > CASES_AT_FIRST * SCORING_S
+    expect("S7 MS4 no restarted node counts early", is_sound, f"{waited_s:.0f} s, rank {rank}")
 
 
 CASES = [

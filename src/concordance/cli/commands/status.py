@@ -110,7 +110,7 @@ def _say_epoch(view: "Status") -> None:
     if epoch.suspended:
         say(f"Suspended until they are back: {', '.join(epoch.suspended)}")
     if epoch.reserve:
-        say("Restarted nodes count while they finish their replays, so sets are larger for now")
+        say("An earlier release gave it a reserve, so sets are larger until you run `calibrate`")
     if epoch.conditions:
         say(f"Open, with a catalogue of {epoch.conditions:,} conditions: questions need no list")
     if epoch.vocabulary_digest:

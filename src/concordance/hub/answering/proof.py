@@ -67,7 +67,7 @@ def _unpaid(epoch: PreparedEpoch, place: int) -> str | None:
     if not (summary.reserve or summary.suspended) or epoch.rule.at(place).rank:
         return None
     if summary.reserve:
-        return "many hospitals have just restarted, and have yet to be checked on such questions"
+        return "until the next calibration, this epoch's reserve proves only its main cohort"
     return (
         "too few of the labelled cases are like this question for the guarantee to hold while "
         f"{len(summary.suspended)} hospitals are suspended"

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from concordance.epoch.record import CalibrationQuestion, EpochRecord
 from concordance.hub.nodes.drift import DRIFTED, replay_key
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.links import CHECKING, UNPREPARED, NodeLinks
+from concordance.hub.nodes.links import UNCHECKED, UNPREPARED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.wire.catalogue import Catalogue
 
@@ -38,7 +38,7 @@ async def still_serves(
         return [links.absence(each.name, each.fingerprint, key, digest) for each in record.members]
 
     await links.changes.until(
-        lambda: absences().count(None) >= needed or not {*CHECKING, UNPREPARED} & {*absences()},
+        lambda: absences().count(None) >= needed or not {UNCHECKED, UNPREPARED} & {*absences()},
         _FIRST_CHECKS_S,
     )
     passed = [each for each, why in zip(record.members, absences(), strict=True) if why is None]

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from concordance.epoch.bridge import Holds, Removals, standing_in
 from concordance.epoch.record import OF_0_7_0, Bridged, EpochRecord, digest
-from concordance.epoch.reserve import differ_in_reserve
 from concordance.epoch.state import Entry
 from concordance.epoch.suspension import stops
 from concordance.hub.consensus.archive import Epoch
@@ -122,7 +121,7 @@ class Bridges:
         old = earlier.record
         if not old.is_answerable or why_unproven(*earlier):
             return None
-        if stops(old, draft.record.suspended) or differ_in_reserve(old, draft.record):
+        if stops(old, draft.record.suspended):
             return None
         now = {each.name: each.fingerprint for each in draft.record.members}
         changed = self._caught_in(earlier).union(bridged.changed)

@@ -80,7 +80,6 @@ class PreparedEpoch:
             readers=record.readers,
             votes_that_fill=rule.table.votes_that_fill,
             suspended=frozenset(record.suspended),
-            has_reserve=bool(record.reserve),
             service=record.service,
         )
         # The fewest honest nodes whose support can count, times the support that each has.

@@ -11,7 +11,6 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.http.parts import Parts
 from concordance.hub.http.upgrading import steps_after_upgrade
 from concordance.hub.muting.terms import reason
-from concordance.hub.nodes.links import PROVING
 from concordance.hub.nodes.outcome import Panel
 from concordance.reading.questions import READER
 from concordance.version import __version__
@@ -238,8 +237,6 @@ def _node(hub: Parts, epoch: PreparedEpoch | None, name: str, next_member: bool)
         quarantined=name in hub.links.quarantined,
         stopping=hub.links.stops.is_stopping(name, time.monotonic()),
     )
-    if epoch and epoch.record.reserve and node.missing == PROVING:
-        node.missing = None
     if link and epoch and not node.missing:
         node.failed_in_a_row, node.missing = hub.readiness.failure_of(
             link, epoch.record.number

@@ -12,7 +12,7 @@ from collections import Counter
 from concordance.epoch.record import EpochRecord
 from concordance.hub.consensus.peers import Peers
 from concordance.hub.epochs.lifecycle import Epochs
-from concordance.hub.nodes.links import CHECKING, NodeLinks
+from concordance.hub.nodes.links import UNCHECKED, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 
 _EVERY_S = 0.5
@@ -63,7 +63,7 @@ class Outages:
         return tuple(name for name, why in reasons if why and not self._is_excused(name, why))
 
     def _is_excused(self, name: str, absence: str) -> bool:
-        if absence not in CHECKING:
+        if absence != UNCHECKED:
             return False
         now_s = time.monotonic()
         if now_s - self._replays_began_s.setdefault(name, now_s) > _REPLAYS_EVERY_S:

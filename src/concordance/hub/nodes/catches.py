@@ -52,11 +52,6 @@ def bears_on(catch: Catch, row: bytes) -> bool:
     return row not in catch.settled and catch.row not in catch.settled
 
 
-def may_have_failed(catch: Catch, case: bytes) -> bool:
-    """A catch may name no case, or have had no room for this one."""
-    return case in catch.cases or not 0 < len(catch.cases) < _MOST_CASES
-
-
 def caught_in(caught: Caught, record: EpochRecord, calibration: Calibration) -> set[str]:
     """The members that must answer for a catch before they count in this epoch."""
     cases, names = calibration.cutoff + calibration.extra, set[str]()

@@ -6,7 +6,7 @@ recognise a replay and pass it, and is then the rule's business.
 A plug-in's fingerprint may miss a change, and most changes come with a restart. So its new process
 repeats every stored reply before it counts. Each hub asks in its own order and passes the replies
 on, so the node scores each case about once, and every hub judges them all. After that, replays are
-a sample. If that would stop the answers for long, see epoch/reserve.py.
+a sample.
 """
 
 import asyncio
@@ -35,7 +35,7 @@ from concordance.hub.nodes.catches import (
     names_a_row,
 )
 from concordance.hub.nodes.fanout import Fanout
-from concordance.hub.nodes.links import CHECKING, PROVING, SILENT, UNCHECKED, Link, NodeLinks
+from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.nodes.passes import NOBODY, Passed, newest, rows_of
@@ -67,7 +67,6 @@ _AGAIN_AFTER_S = {
     DRIFTED: 1.0,
     SILENT: 0.25,
     UNCHECKED: 0.25,
-    PROVING: 0.25,
     UNCHECKABLE: 1.0,
     UNREADABLE: 1.0,
 }
@@ -110,8 +109,6 @@ class DriftCheck:
         self.caught = dict(caught or {})  # by name
         self.passed = dict(passed or {})  # likewise
         self.tell: Callable[[AboutReplays], None] = lambda news: None  # the other hubs
-        self.own_share = slice(0)  # of a sweep's first cases, which this hub asks before the rest
-        self.expects_reserve = False  # whether an epoch with one may end a long wait for sweeps
         self.silent: set[str] = set()  # the nodes that gave no scores at their last check
         # By name: the process that passed its first replays.
         self.cleared = dict(cleared or {})
@@ -144,10 +141,7 @@ class DriftCheck:
         def can_serve_or_is_checked() -> bool:
             verdicts = [link.verdicts.get(key, UNCHECKED) for _, link in self._reachable(subject)]
             passed, needed = verdicts.count(None), len(record.serving) - record.budget
-            at_work = verdicts.count(UNCHECKED) + verdicts.count(PROVING)
-            is_awaited = passed < needed <= passed + at_work
-            if is_awaited and (record.reserve or self.expects_reserve) and self._is_shown(record):
-                is_awaited = passed + len(self.sampling(record)) < needed
+            is_awaited = passed < needed <= passed + verdicts.count(UNCHECKED)
             return key not in self._subjects or not is_awaited  # a later epoch may have ended it
 
         # Slow plug-ins that have just started need longer, and no question could do without them.
@@ -165,7 +159,7 @@ class DriftCheck:
             if self._is_shown(record):
                 return True  # a liar could stop this hub
             links = self._reachable(self._subjects[key]) if key in self._subjects else ()
-            return all(link.verdicts.get(key, UNCHECKED) not in CHECKING for _, link in links)
+            return all(link.verdicts.get(key, UNCHECKED) != UNCHECKED for _, link in links)
 
         longest_s = _MOST_ROUNDS * record.deadline_ms / 1000
         await self._links.changes.until(need_not_wait, min(longest_s, _LONGEST_WAIT_S))
@@ -173,16 +167,6 @@ class DriftCheck:
     def _is_shown(self, record: EpochRecord) -> bool:
         """Whether no earlier epoch can be served."""
         return self._links.shown is not None and self._links.shown.number >= record.number
-
-    def sampling(self, record: EpochRecord) -> set[str]:
-        """The members that are repeating every case, and may count sooner with a reserve."""
-        key, subject = replay_key(record), self._subjects.get(replay_key(record))
-        return {
-            link.channel.peer.name
-            for seat, link in (self._reachable(subject) if subject else ())
-            if subject and subject.standings[seat].sweep.unshown is not None
-            if link.verdicts.get(key, UNCHECKED) in CHECKING
-        }
 
     def keep_only(self, records: Iterable[EpochRecord]) -> None:
         """Stops checking nodes against any calibration but these epochs'."""
@@ -309,8 +293,6 @@ class DriftCheck:
             if old.row == subject.key:
                 both = replace(old, settled={old.row: 0}), replace(old, row=subject.row(seat))
                 self.learn({subject.record.members[seat].name: both})
-        subject.spoil_sample_if_failed(seat, self.caught[subject.record.members[seat].name])
-        self._withdraw_samples(subject)
         catches, heeded = self._against(subject, seat), subject.standings[seat].heeded
         if all(heeded.get(each.row) == each.time_ms for each in catches):
             return
@@ -339,14 +321,6 @@ class DriftCheck:
                 catch = replace(last, cases=names)
         self.learn({member.name: (catch,)})
         subject.owe(seat, self._against(subject, seat), failed)
-        self._withdraw_samples(subject)
-
-    def _withdraw_samples(self, subject: _Subject) -> None:
-        """Stops counting early each member whose sample a catch has spoilt."""
-        for name, link in self._links.by_name.items():
-            is_proving = link.verdicts.get(subject.key) == PROVING
-            if is_proving and not subject.has_shown_sample(subject.seats[name]):
-                self._links.record_verdict(link, subject.key, UNCHECKED)
 
     def _settle(self, subject: _Subject, seat: int) -> None:
         standing, row = subject.standings[seat], subject.row(seat)
@@ -426,7 +400,7 @@ class DriftCheck:
         # Version 0.5.0 also forgot a catch when another node was scored. It counts meanwhile.
         is_suspect = has_passed and bool(self._against(subject, seat, with_row=False))
         if is_suspect or (link.runs_plugin and self._owes_every_case(subject, seat, link)):
-            subject.begin_sweep(seat, process, self._random, self.own_share)
+            subject.begin_sweep(seat, process, self._random)
         if standing.sweep.process != process:  # no other process can repeat cases for that one
             standing.sweep = Sweep()
         sweep = standing.sweep
@@ -471,10 +445,6 @@ class DriftCheck:
             if not standing.pending and (fallen := subject.fallen(seat)) is not None:
                 self._catch(subject, seat, fallen)
                 return DRIFTED
-            is_out = link.verdicts.get(subject.key, UNCHECKED) in (UNCHECKED, SILENT)
-            is_current = sweep.process == process and self._subjects.get(subject.key) is subject
-            if is_out and is_current and sweep.left and subject.has_shown_sample(seat):
-                self._links.record_verdict(link, subject.key, PROVING)
             is_unfinished = bool(sweep.left or self._doubted(subject, seat))
             if standing.watch and (standing.is_caught or not has_passed):
                 is_unfinished |= standing.watch.is_wide

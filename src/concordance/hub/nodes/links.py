@@ -53,8 +53,6 @@ log = logging.getLogger(__name__)
 
 STALLED = "its heartbeats have stopped"
 UNCHECKED = "its replay check has not finished"
-PROVING = "its replay check has passed on a sample, and has not finished"
-CHECKING = UNCHECKED, PROVING
 SILENT = "it gave no scores when calibration questions were replayed"
 UNPREPARED = "it is still preparing the catalogue"
 _WITHDRAWN = {
@@ -211,8 +209,7 @@ class NodeLinks:
         if (known := self._fit.get(panel)) is None or known[0] != state:
             terms = panel.replay_key, panel.catalogue_digest
             members = zip(panel.names, panel.fingerprints, strict=True)
-            passes = (None, PROVING) if panel.has_reserve else (None,)
-            fit = [name for name, own in members if self._unfitness(name, own, *terms) in passes]
+            fit = [name for name, own in members if not self._unfitness(name, own, *terms)]
             links = ((name, self.by_name[name]) for name in fit if name not in panel.suspended)
             known = self._fit[panel] = state, {name: e for name, e in links if e.channel.responsive}
         return known[1]
@@ -270,7 +267,7 @@ class NodeLinks:
         return self._unfitness(name, fingerprint, replay_key, catalogue)
 
     def absence_from(self, panel: Panel, name: str) -> str | None:
-        """`absence` by the panel's terms, though with no reserve and no suspension."""
+        """`absence` by the panel's terms, though with no suspension."""
         fingerprint = panel.fingerprints[panel.seats[name]] if name in panel.seats else ""
         return self.absence(name, fingerprint, panel.replay_key, panel.catalogue_digest)
 
@@ -479,7 +476,7 @@ class NodeLinks:
 
     def _objections_to(self, link: Link) -> tuple[str, ...]:
         """A node that is only slow or busy has none."""
-        found = {each for each in link.verdicts.values() if each} - {*CHECKING, SILENT}
+        found = {each for each in link.verdicts.values() if each} - {UNCHECKED, SILENT}
         if cause := self.mutings.get(link.channel.peer.name):
             found.add(f"it is muted ({cause})")
         return tuple(sorted(found))

@@ -40,7 +40,6 @@ class Panel:
     readers: Mapping[str, str] = field(default_factory=dict)  # as in an epoch's record
     votes_that_fill: int = 0  # so many whole ones put every candidate in the set
     suspended: frozenset[str] = frozenset()  # they are `muted` too, and are never asked
-    has_reserve: bool = False  # so a node that is still proving itself is asked
     service: str = DEFAULT_SERVICE  # of live questions
     seats: dict[str, int] = field(init=False)
 

@@ -7,12 +7,9 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import islice
-from operator import itemgetter
 
-from concordance.epoch.cohorts import sets_cutoffs
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.epoch.reserve import SCREEN, sample_size
-from concordance.hub.nodes.catches import bears_on, may_have_failed, name_of_case, name_of_row
+from concordance.hub.nodes.catches import name_of_case, name_of_row
 from concordance.hub.nodes.noise import NoiseWatch, hardest
 from concordance.hub.nodes.repeats import Lean, differs, with_answer_at
 from concordance.merge.levels import FULL_REACH
@@ -30,8 +27,6 @@ class Sweep:
     def __init__(self, process: bytes = b"", cases: Iterable[ScoredQuestion] = ()) -> None:
         self.process, self.left = process, list(cases)
         self.heard: dict[int, bytes] = {}  # its replies to other hubs, by the case's id
-        # Those of the screen and the sample, by id. None if they can't show it: epoch/reserve.py.
-        self.unshown: set[int] | None = None
         self.is_stuck = False  # it answered none of the last, so another case must show why
         self.width = PROBES
         self._quickest_s = math.inf
@@ -60,8 +55,6 @@ class Sweep:
         self.is_stuck = bool(self.left) and not done
         self._silences.update(sent - done if done else ())
         done.update(at for at in sent if self._silences[at] >= _MOST_SILENCES)
-        if self.unshown:
-            self.unshown -= done
         self.left[:] = [each for each in self.left if id(each) not in done]
         if not self.left:
             self.end()
@@ -100,7 +93,6 @@ class Replayed:
         self.standings = [Standing() for _ in record.members]
         self._all = calibration.cutoff + calibration.extra
         self._rows: dict[int, bytes] = {}
-        self._is_spoilt = False  # a member has failed the sample, so it shows nothing of any
         noises = dict(calibration.noises)
         self._hard = hardest(sample, record.ramp, record.steps, record.budget) if noises else set()
         for member, standing in zip(record.members, self.standings, strict=True):
@@ -112,18 +104,6 @@ class Replayed:
     def _named(self) -> list[tuple[bytes, ScoredQuestion]]:
         return [(name_of_case(each.asked), each) for each in self.cases]
 
-    @cached_property
-    def _first(self) -> tuple[list[ScoredQuestion], list[ScoredQuestion]]:
-        """The screen and the sample, the same at every hub. None, unless they save half a sweep."""
-        wanted = SCREEN + sample_size(self.record.alpha)
-        if not self.record.cohorts or len(self.cases) < 2 * wanted:
-            return [], []
-        main, mixed = self.record.cohorts[0], sorted(self._named, key=itemgetter(0))
-        whole = (each for _, each in mixed if each.replies)
-        own = (e for e in whole if sets_cutoffs(e, main))
-        first = list(islice(own, wanted))
-        return (first[:SCREEN], first[SCREEN:]) if len(first) == wanted else ([], [])
-
     def row(self, seat: int) -> bytes:
         """See catches.py."""
         if seat not in self._rows:
@@ -131,26 +111,12 @@ class Replayed:
             self._rows[seat] = name_of_row(fingerprint, seat, self._all)
         return self._rows[seat]
 
-    def begin_sweep(self, seat: int, process: bytes, dice: random.Random, own: slice) -> None:
+    def begin_sweep(self, seat: int, process: bytes, dice: random.Random) -> None:
         """Starts a process that has yet to pass on every case, unless it has begun already."""
         if self.standings[seat].sweep.process == process:
             return
-        parts = [each for part in self._first for each in (part[own], part)]
-        turns = {id(each): turn for turn, part in reversed([*enumerate(parts)]) for each in part}
         cases = [each for each in self.cases if is_recorded(each, seat)]
-        cases = sorted(
-            dice.sample(cases, len(cases)), key=lambda each: turns.get(id(each), len(parts))
-        )
-        sweep = self.standings[seat].sweep = Sweep(process, cases)
-        sweep.unshown = (
-            turns.keys() & set(map(id, cases)) if turns and not self._is_spoilt else None
-        )
-
-    def has_shown_sample(self, seat: int) -> bool:
-        """Whether its process may count in an epoch with a reserve."""
-        standing = self.standings[seat]
-        is_noisy = standing.watch and (standing.watch.doubted or standing.watch.is_wide)
-        return standing.sweep.unshown == set() and not (standing.is_caught or is_noisy)
+        self.standings[seat].sweep = Sweep(process, dice.sample(cases, len(cases)))
 
     def owe(self, seat: int, catches: Collection[Catch], just_failed: list[ScoredQuestion]) -> None:
         """Starts the member on all that it must repeat for these catches."""
@@ -166,16 +132,6 @@ class Replayed:
         own = (each.run_length for each in catches if each.row == self.row(seat))
         standing.owed = max(own, default=0)
         standing.heeded.update((each.row, each.time_ms) for each in catches)
-
-    def spoil_sample_if_failed(self, seat: int, catches: Iterable[Catch]) -> None:
-        """It goes by the catches alone, even settled ones, so a hub that comes later agrees."""
-        row = self.row(seat)
-        own = [each for each in catches if each.row == row or bears_on(each, row)]
-        sample = (name_of_case(each.asked) for each in self._first[1]) if own else ()
-        if any(may_have_failed(each, name) for name in sample for each in own):
-            self._is_spoilt = True
-            for standing in self.standings:
-                standing.sweep.unshown = None
 
     def note(self, seat: int, probe: ScoredQuestion, reply: bytes) -> tuple[bool, bool]:
         """Whether this replay shows a change, and whether the reply is the very same.

@@ -216,14 +216,6 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
     for call, answer in answers:
         last_asked_s[answer.epoch] = max(call.sent_s, last_asked_s.get(answer.epoch, 0))
     rules = {number: _own_rule(detail) for number, detail in history.epochs.items()}
-    twins = {number: _own_rule(e, reserve=0, rank=0) for number, e in history.epochs.items()}
-    reserves = {number: each.summary.reserve for number, each in history.epochs.items()}
-
-    def stands_for(own: int, earlier: int) -> bool:
-        """No bridge joins two rules that differ only in their reserve."""
-        compared = rules if reserves[own] == reserves[earlier] else twins
-        return compared[own] == compared[earlier]
-
     for call, answer in answers if history.bridge_s else ():
         bridged = (
             answer.trace.bridged if answer.trace else history.epochs[answer.epoch].summary.bridges
@@ -231,7 +223,7 @@ def _bridges_cut_short(history: History) -> Iterator[str]:
         served = answer.epoch, *bridged
         for number, asked_s in last_asked_s.items():
             is_soon = number < answer.epoch and (call.returned_s or 0) < asked_s + history.bridge_s
-            is_dropped = is_soon and not any(stands_for(each, number) for each in served)
+            is_dropped = is_soon and all(rules[each] != rules[number] for each in served)
             if is_dropped and not _was_stopped(history.epochs, number, answer.epoch):
                 yield f"{answer.answer_id} lacks the sets of epoch {number}, which had just ended"
 
@@ -246,9 +238,8 @@ def _was_stopped(epochs: Mapping[int, EpochDetail], earlier: int, later: int) ->
     )
 
 
-def _own_rule(detail: EpochDetail, **ignored: int) -> int:
+def _own_rule(detail: EpochDetail) -> int:
     summary = replace(detail.summary, number=0, parent=0, digest="", bridges=(), last_change=0)
-    summary = replace(summary, **ignored)
     return hash(msgspec.json.encode(replace(detail, summary=summary, others=[])))
 
 

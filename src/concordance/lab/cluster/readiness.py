@@ -2,10 +2,10 @@
 
 from collections.abc import Collection, Iterator, Mapping
 
-from concordance.hub.nodes.links import CHECKING, UNPREPARED
+from concordance.hub.nodes.links import UNCHECKED, UNPREPARED
 from concordance.wire.api import NodeStatus, Status
 
-_PASSING = *CHECKING, UNPREPARED  # reasons to be missing that a node gets over by itself
+_PASSING = UNCHECKED, UNPREPARED  # reasons to be missing that a node gets over by itself
 
 
 def unmet(
@@ -27,8 +27,7 @@ def unmet(
 def unsettled(statuses: Mapping[str, Status], hub_count: int) -> bool:
     """Whether the connected processes are still catching up, which they do by themselves."""
     can_confirm = 2 * sum(status.voting for status in statuses.values()) > hub_count
-    has_reserve = any(status.epoch and status.epoch.reserve for status in statuses.values())
-    return has_reserve or any(
+    return any(
         _catching_up(node, status, can_confirm)
         for status in statuses.values()
         for node in status.nodes
