@@ -162,6 +162,9 @@ def print_load(hosts, caller, name, label):
         f"p50/p99 {'/'.join(waits)} ms, sets of {result['mean_set_size']:.1f}",
     )
     phase = next(each for each in caller.phases if each[0] == name)
+    started = [each for host in hosts if host.kind == "hubs" for each in host.phases_of("start")]
+    if starts_s := sorted(each[2] for each in started if phase[2] < each[2] < phase[3]):
+        return print_return(result, phase[3] - starts_s[len(starts_s) // 2])
     found = [path for host in hosts for path in sorted(host.folder.glob("*.answers.npz"))]
     times = np.concatenate([each["times"] for _, each in within(found, "times", *phase[2:])])
     window = times.min() + _WARMING_S, times.max() - 1
@@ -171,7 +174,19 @@ def print_load(hosts, caller, name, label):
     print(f"  stages: {'; '.join(STAGES)}")
     for hub, answers in ("all hubs", whole), *by_hub:
         print_answers(hub, answers)
-    print_last_nodes(hosts, whole["last"], window)
+    return print_last_nodes(hosts, whole["last"], window)
+
+
+def print_return(result, left_s):
+    """For a load that ended `left_s` after most of the restarted hubs had begun to run."""
+    began = int(result["duration_s"] - left_s)
+    after = [each for each in result["timeline"] if each["second"] >= began]
+    short = [at for at, each in enumerate(after) if each["answered"] < each["questions"]]
+    print(
+        f"  all that were asked from {max(short, default=-1) + 1} s after the start were answered"
+    )
+    print("  answered in each second:", *(each["answered"] for each in after))
+    print("  and their p99, ms:", *(f"{each['p99_ms'] or np.inf:.0f}" for each in after))
 
 
 def print_last_nodes(hosts, last, window):

@@ -14,7 +14,8 @@ answer. A step does nothing on a machine that it is not for. Each result is a fi
                           With --tables, nodes give those, as in national.py.
     stop       All        Stops every process, or with --dark N kills the first N hospitals
     calibrate  Caller     Waits for every node, and calibrates, perhaps with --guide
-    load       Caller     Offers each of --rates for --seconds, with --stalled nodes paused
+    load       Caller     Offers each of --rates for --seconds, with --stalled nodes paused.
+                          It works out --check of the sets again, from their traces.
     record     Caller     Offers the first rate, and records other calls and writes beside it.
                           It reports each silence, which is a second or more with no answer.
     judge      Caller     Checks that record against the promises, and exits with 1 if one broke
@@ -116,7 +117,7 @@ class Machine:
             print(json.dumps([name, of, began_s, time.time()]), file=file)
 
     def watch(self):
-        (self.data / "probe").mkdir(parents=True)
+        (self.data / "probe").mkdir(parents=True, exist_ok=True)
         words = [sys.executable, HERE / "watching.py", self.data, self.options.out]
         Process(self.data, "watch").start(list(map(str, words)), self.data, os.environ, ())
 
@@ -165,7 +166,8 @@ class Machine:
                 elif self.options.tables and name in self.nodes:
                     words = [sys.executable, "-m", "national_giver", "", "", words[-1]]
                     own = national.lent_tables(self.plan.nodes, self.options.tables)[name]
-                process.start(words, self.data, environment | own, ())
+                with self.phase("start", name):
+                    process.start(words, self.data, environment | own, ())
 
     def stop(self):
         if dark := self.plan.nodes[: self.options.dark]:
@@ -236,8 +238,10 @@ class Caller(Machine):
 
     def offer(self, rate):
         words = "bench", self.workload / "heldout.jsonl", "--no-lists", "--hot-share", 0.3
-        words += "--rate", rate, "--duration", self.options.seconds, "--check", 0, "--json"
+        words += "--rate", rate, "--duration", self.options.seconds, "--json"
+        words += "--check", self.options.check
         shown = "questions", "answered", "p50_ms", "p99_ms", "coverage", "mean_set_size"
+        shown += ("sets_checked", "wrong_sets") if self.options.check else ()
         name = f"load-{rate}-{time.time():.0f}"
         with self.phase(name, self.options.label):
             self.report(name, national.command(self, *words)[0], *shown, "mean_missing", "refusals")
@@ -337,7 +341,7 @@ def main():
     parser.add_argument("--label", default="", help="what sets this load apart")
     parser.add_argument("--no-epochs", action="store_true", help="`record` then makes none")
     numbers = {"hospitals": 250, "node-machines": 30, "cases": 25_000, "conditions": 5_000}
-    numbers |= {"machine": None, "dark": 0, "liars": 0, "stalled": 0, "seconds": 60}
+    numbers |= {"machine": None, "dark": 0, "liars": 0, "stalled": 0, "seconds": 60, "check": 0}
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     for name in "data", "out":
