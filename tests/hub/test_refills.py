@@ -22,21 +22,21 @@ class Texts(list):
 
 
 class Line:
-    def __init__(self, *, is_read):
-        self.peer, self.close_reason, self.sent = SimpleNamespace(name="node-0"), None, []
+    def __init__(self, name="node-0", *, is_read):
+        self.peer, self.close_reason, self.sent = SimpleNamespace(name=name), None, []
         self.backlog_bytes = 0 if is_read else 1 << 30
 
     def send(self, refill):
         self.sent.append(refill.line and refill.line.id)
 
 
-async def serve(hub, wait_s):
+async def serve(hub, wait_s, nodes=1, listed=LIST):
     for id in range(1, ANSWERS + 1):
-        entry = entry_at(NOW_S * 1000 + id, candidates=LIST)
-        entry.question_id, entry.replies = id, [b"\2\0\x10"]
+        entry = entry_at(NOW_S * 1000 + id, candidates=listed)
+        entry.question_id, entry.replies = id, [b"\2\0\x10"] * nodes
         hub.audit.add(entry, [], None)
     await asyncio.sleep(wait_s)
-    record = SimpleNamespace(members=[SimpleNamespace(name="node-0")])
+    record = SimpleNamespace(members=[SimpleNamespace(name=f"node-{at}") for at in range(nodes)])
     served = hub.audit.refills
     served._epochs.load = lambda *_: asyncio.sleep(0, (record, mock.Mock(catalogue=CATALOGUE)))
     hub.links.pins = SimpleNamespace(may_ask=True)
@@ -93,4 +93,22 @@ async def test_a_node_pays_for_the_reading_and_waits_for_its_turn(hub):
         await asyncio.sleep(60)
     assert line.sent[-1] is None and len(times_s) > 3
     assert all(later - each > 0.39 for each, later in pairwise(times_s[1:]))
+    serving.cancel()
+
+
+@story(1)
+async def test_nodes_that_return_together_share_a_reading_and_get_only_what_they_lack(hub):
+    serving, read, counts = await serve(hub, 1, 40, LIST[:100]), refills._some_of, []
+
+    def counted(found):
+        counts.append(len(some := read(found)))
+        return some
+
+    lines = [Line(f"node-{at}", is_read=True) for at in range(40)]
+    with mock.patch.object(refills, "_some_of", counted):
+        for at, line in enumerate(lines):
+            hub.links.listeners[RefillWanted](line, RefillWanted(1, 0, 1_000, (1, 5, 6, 10 + at)))
+        await asyncio.sleep(30)
+    assert sum(counts) <= 2 * ANSWERS
+    assert [e.sent for e in lines] == [[5, *range(10 + at, ANSWERS + 1), None] for at in range(40)]
     serving.cancel()

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from concordance.durable import replacing
 from concordance.lab.chaos.history import Fault
@@ -148,6 +149,20 @@ def test_only_a_run_that_did_not_stop_leaves_a_gap_even_if_its_last_file_is_empt
     assert (gap.file, gap.since_s, gap.length_s) == (1, 45, 80)
     files.append([Event(60, "stopped")])
     assert Refilling(tmp_path, files)._last_gap() is None
+
+
+def test_a_gap_names_the_ids_that_got_replies_unless_a_hub_may_use_them_again(tmp_path):
+    def asked(ids, sent):
+        return replace(batch(50), ids=ids, texts=[1] * 3, candidates=[b""] * 3, sent=sent)
+
+    id = 1 << 40
+    batches = [
+        asked([id + 1, id + 2, id + 3], [b"", b"", b""]),
+        asked([id + 4, id + 5, id + 6], [False, b"", None]),
+        asked([7, 8, id], [b"", b"", b""]),
+    ]
+    (files := Files(tmp_path, 1 << 20)).append(batches)
+    assert Refilling(tmp_path, files)._last_gap().has == (id, id + 4, id + 5, id + 6)
 
 
 def test_a_gap_that_follows_a_refill_begins_then_and_not_at_the_refilled_line(tmp_path):

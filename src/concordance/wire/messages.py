@@ -22,6 +22,7 @@ MAX_PREPARATIONS = 16
 MAX_TREES = MAX_GAPS = 16
 MAX_GAP_MS = 80_000  # a node's mark, a flush that hangs, and errors of its clock
 MAX_AGO_MS = 1 << 40
+MAX_RUNS = 512
 DEPOSITS_PAGE_BYTES = 48 << 10
 CATALOGUE_PIECE_BYTES = 256 << 10
 TABLE_PIECE_BYTES, MAX_TABLE_BYTES = 48 << 10, 32 << 20
@@ -156,6 +157,8 @@ class RefillWanted(Message, tag=77):
     gap: int  # its number
     ago_ms: Annotated[int, Meta(ge=0, le=MAX_AGO_MS)]  # when it began
     length_ms: Annotated[int, Meta(ge=0, le=MAX_GAP_MS)]
+    # Runs of ids whose lines it has, in order: each one's first, and the id after its last.
+    has: Annotated[tuple[int, ...], Meta(max_length=2 * MAX_RUNS)] = ()
 
 
 class SentLine(Struct, array_like=True, gc=False):

@@ -290,18 +290,7 @@ def find_entry(folder: Path, answer_id: str) -> AuditEntry | None:
 def entries_between(folder: Path, times_ms: range) -> Iterator[AuditEntry]:
     """In no order, and perhaps twice. The journal is read first, since entries leave it."""
     for path in journal_file.journal_files(folder):
-        yield from journal_entries(path, times_ms)
-    yield from stored_entries(folder, times_ms)
-
-
-def journal_entries(path: Path, times_ms: range, skipped: int = 0) -> Iterator[AuditEntry]:
-    """Those in one file of the journal, which is in memory until the iterator is dropped."""
-    encoded = (entry for time_ms, entry in _encoded_in(path) if time_ms in times_ms)
-    return map(_decode, islice(encoded, skipped, None))
-
-
-def stored_entries(folder: Path, times_ms: range) -> Iterator[AuditEntry]:
-    """Those that have left the journal. One block at a time is in memory."""
+        yield from (_decode(entry) for time_ms, entry in _encoded_in(path) if time_ms in times_ms)
     # The likeliest file is the last to start before then, but clocks can jump.
     for path in sorted(files_in(folder), key=lambda e: (times_ms[0] - _first_ms(e)) % (1 << 64)):
         with suppress(FileNotFoundError):  # it has just been deleted

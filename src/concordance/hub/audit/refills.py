@@ -1,7 +1,8 @@
 """Gives a node the lines that a power cut may have taken from its record, out of audit entries.
 
 A node gets only its own replies, and names that it would have been told anyway. Reading entries is
-slow, so it is done a little at a time, for one node after another, and seldom for any one.
+slow, so it is done a little at a time, and seldom for any one node. One reading serves all the
+nodes that wait for those times, as after a power cut of everything.
 
 A node may read nothing of what it is sent. So the hub holds one *piece* of its lines at a time,
 whatever it has asked for on however many links, and makes the next once that has been sent.
@@ -10,12 +11,17 @@ whatever it has asked for on however many links, and makes the next once that ha
 import asyncio
 import logging
 import time
+from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from heapq import heappop, heappush
 from pathlib import Path
+from typing import NamedTuple
 
-from concordance.hub.audit.entries import journal_entries, stored_entries
-from concordance.hub.audit.journal_file import journal_files
+from msgspec.structs import replace
+
+from concordance.hub.audit.entries import entries_between
 from concordance.hub.epochs.lifecycle import Epochs
 from concordance.hub.nodes.callers import longest_unnamed_s
 from concordance.hub.nodes.links import NodeLinks
@@ -33,8 +39,54 @@ _PIECE_BYTES, _BYTES_AN_OBJECT = 4 << 20, 64  # of memory
 _SLOWEST_BYTES_PER_S = 1 << 20  # of a link
 _GAP_EVERY_S = 60.0  # for one node, after its first few
 
-_Seat = tuple[int, list[str]]  # a node's in one epoch, and the catalogue's texts
 _Asking = AuditEntry | BridgedInput  # a question's first, or its second for an earlier rule
+
+
+class _Seating(NamedTuple):
+    """Of one service in one epoch."""
+
+    seats: dict[str, int]
+    texts: list[str]  # the catalogue's
+
+
+@dataclass(slots=True)
+class _Held:
+    """A line that gets its names as it is sent, since those are most of its size."""
+
+    time_ms: int
+    line: SentLine
+    texts: list[str]
+    size_bytes: int
+
+    def __lt__(self, other: "_Held") -> bool:
+        return self.time_ms > other.time_ms  # so that a heap has the latest on top
+
+
+class _Piece:
+    """The lines that one node lacks in a stretch of time, which ends sooner if they are many."""
+
+    def __init__(self, name: str, has: tuple[int, ...], since_s: float, times_ms: range) -> None:
+        self.name, self.times_ms, self.held = name, times_ms, list[_Held]()
+        self._has, self._since_s, self._size_bytes = has, since_s, 0
+
+    def overlaps(self, other: "_Piece") -> bool:
+        return self.times_ms.start in other.times_ms or other.times_ms.start in self.times_ms
+
+    def offer(self, entry: AuditEntry, asked: _Asking, seating: _Seating) -> None:
+        if bisect_right(self._has, asked.question_id) % 2 or entry.time_ms not in self.times_ms:
+            return
+        if line := _line(entry, asked, self.name, seating, self._since_s):
+            size_bytes = _size_of([line.hub, line.caller, line.reply, *line.candidates])
+            texts = line.candidates or seating.texts
+            heappush(self.held, _Held(entry.time_ms, line, texts, size_bytes))
+            self._size_bytes += size_bytes
+            while self._size_bytes > _PIECE_BYTES and self.held[0].time_ms > self.times_ms.start:
+                self._end_at(self.held[0].time_ms)
+
+    def _end_at(self, stop_ms: int) -> None:
+        self.times_ms = range(self.times_ms.start, stop_ms)
+        while self.held and self.held[0].time_ms == stop_ms:
+            self._size_bytes -= heappop(self.held).size_bytes
 
 
 class Refills:
@@ -46,7 +98,7 @@ class Refills:
         self._open = Counter[str]()  # requests, by node
         self._turns = defaultdict[str, Bucket](lambda: Bucket(1 / _GAP_EVERY_S, MAX_GAPS))
         self._serving = defaultdict[str, asyncio.Lock](asyncio.Lock)
-        self._reading = asyncio.Lock()
+        self._reading, self._unread = asyncio.Lock(), list[_Piece]()
         links.listeners[RefillWanted] = self._take
 
     async def run(self) -> None:
@@ -85,57 +137,61 @@ class Refills:
         return False
 
     async def _give(self, channel: Channel, wanted: RefillWanted, since_s: float) -> None:
-        """Each piece reads its file of the journal anew, so that no node keeps one in memory."""
-        times_ms = range(int(1000 * since_s), int(1000 * since_s) + wanted.length_ms + 1)
-        stored = stored_entries(self._folder, times_ms)
-        for path in *await asyncio.to_thread(journal_files, self._folder), None:
-            read, size_bytes = 0, _PIECE_BYTES
-            while size_bytes >= _PIECE_BYTES:
-                found = journal_entries(path, times_ms, read) if path else stored
-                async with self._reading:
-                    lines, count, size_bytes = await self._piece(channel.peer.name, found, since_s)
-                del found
-                read += count
-                if not await self._send(channel, wanted.gap, lines):
-                    return
-                lines.clear()
+        left_ms = range(int(1000 * since_s), int(1000 * since_s) + wanted.length_ms + 1)
+        most_ms = len(left_ms)
+        while left_ms:
+            piece = _Piece(channel.peer.name, wanted.has, since_s, left_ms[:most_ms])
+            await self._fill(piece)
+            if not await self._send(channel, wanted.gap, piece.held):
+                return
+            left_ms, most_ms = left_ms[len(piece.times_ms) :], 2 * len(piece.times_ms)
         channel.send(Refill(wanted.gap, None))
 
-    async def _piece(
-        self, name: str, found: Iterator[AuditEntry], since_s: float
-    ) -> tuple[list[SentLine], int, int]:
-        """The next lines, how many entries were read for them, and their size."""
-        lines, count, size_bytes, seats = [], 0, 0, dict[tuple[int, str], _Seat | None]()
-        while size_bytes < _PIECE_BYTES and (some := await self._read(name, found)):
-            count += len(some)
+    async def _fill(self, piece: _Piece) -> None:
+        self._unread.append(piece)
+        filled = [piece]
+        try:
+            async with self._reading:
+                if piece in self._unread:
+                    together = [*filter(piece.overlaps, self._unread)]
+                    await self._read(piece.name, together)
+                    filled = together
+        finally:
+            self._unread = [each for each in self._unread if each not in filled]
+
+    async def _read(self, payer: str, pieces: list[_Piece]) -> None:
+        start_ms = min(each.times_ms.start for each in pieces)
+        found = entries_between(self._folder, range(start_ms, max(e.times_ms.stop for e in pieces)))
+        seatings = dict[tuple[int, str], _Seating]()
+        while some := await self._next_of(payer, found):
             for entry, asked in ((each, one) for each in some for one in _askings(each)):
-                if (asked_in := (asked.epoch, entry.service)) not in seats:
-                    seats[asked_in] = await self._seat(name, *asked_in)
-                if (seat := seats[asked_in]) and (line := _line(entry, asked, name, seat, since_s)):
-                    lines.append(line)
-                    size_bytes += _size_of([line.hub, line.caller, *line.names, *line.candidates])
+                if (asked_in := (asked.epoch, entry.service)) not in seatings:
+                    seatings[asked_in] = await self._seating(*asked_in)
+                for piece in pieces:
+                    piece.offer(entry, asked, seatings[asked_in])
+                await asyncio.sleep(0)
             await asyncio.sleep(_REST_S)
-        return lines, count, size_bytes
 
-    async def _read(self, name: str, found: Iterator[AuditEntry]) -> list[AuditEntry]:
-        await self._links.meters.turn_among(name, +self._open)
-        return await self._links.meters[name].errands.in_thread(lambda: _some_of(found))
+    async def _next_of(self, payer: str, found: Iterator[AuditEntry]) -> list[AuditEntry]:
+        await self._links.meters.turn_among(payer, +self._open)
+        return await self._links.meters[payer].errands.in_thread(lambda: _some_of(found))
 
-    async def _seat(self, name: str, epoch: int, service: str) -> _Seat | None:
+    async def _seating(self, epoch: int, service: str) -> _Seating:
         try:
             record, calibration = await self._epochs.load(epoch, service)
         except HubRefusal:  # it was pruned
-            return None
-        names, catalogue = [each.name for each in record.members], calibration.catalogue
-        return (names.index(name), catalogue.texts if catalogue else []) if name in names else None
+            return _Seating({}, [])
+        seats = {each.name: seat for seat, each in enumerate(record.members)}
+        return _Seating(seats, calibration.catalogue.texts if calibration.catalogue else [])
 
-    async def _send(self, channel: Channel, gap: int, lines: list[SentLine]) -> bool:
+    async def _send(self, channel: Channel, gap: int, held: list[_Held]) -> bool:
         """A name must not come while later questions may share its number: see callers.py."""
-        if lines and (epoch := self._epochs.active):
+        if held and (epoch := self._epochs.active):
             await asyncio.sleep(longest_unnamed_s(epoch.panel.deadline_s))
-        for line in lines:
+        for each in sorted(held, reverse=True):
             if await self._may_tell(channel):
-                channel.send(Refill(gap, line))
+                names = [each.texts[at] for at, _ in entries(each.line.reply)]
+                channel.send(Refill(gap, replace(each.line, names=names)))
                 await asyncio.sleep(channel.backlog_bytes / _SLOWEST_BYTES_PER_S)
         return channel.close_reason is None
 
@@ -150,7 +206,7 @@ def _some_of(found: Iterator[AuditEntry]) -> list[AuditEntry]:
     return some
 
 
-def _size_of(texts: list[str]) -> int:
+def _size_of(texts: Sequence[str | bytes]) -> int:
     return sum(map(len, texts)) + _BYTES_AN_OBJECT * len(texts)
 
 
@@ -160,20 +216,14 @@ def _askings(entry: AuditEntry) -> list[_Asking]:
 
 
 def _line(
-    entry: AuditEntry, asked: _Asking, name: str, seat: _Seat, since_s: float
+    entry: AuditEntry, asked: _Asking, name: str, seating: _Seating, since_s: float
 ) -> SentLine | None:
-    place, texts = seat
-    reply = asked.replies.get(name) if isinstance(asked, BridgedInput) else asked.replies[place]
+    if (seat := seating.seats.get(name)) is None:
+        return None
+    reply = asked.replies.get(name) if isinstance(asked, BridgedInput) else asked.replies[seat]
     if reply is None:
         return None
-    listed = asked.candidates or ([] if texts else entry.candidates)
-    return SentLine(
-        entry.time_ms / 1000 - since_s,
-        hub_of(entry.answer_id),
-        asked.question_id,
-        asked.epoch,
-        account_of(entry.caller),
-        listed,
-        reply,
-        [(listed or texts)[at] for at, _ in entries(reply)],
-    )
+    listed = asked.candidates or ([] if seating.texts else entry.candidates)
+    after_s, hub = entry.time_ms / 1000 - since_s, hub_of(entry.answer_id)
+    caller = account_of(entry.caller)
+    return SentLine(after_s, hub, asked.question_id, asked.epoch, caller, listed, reply, [])

@@ -5,7 +5,8 @@ of each process that it has linked to, and shows it to the next, which derives t
 
 A run that did not stop in order leaves a *gap*, which begins at its last frame. The record gets a
 frame every `MARK_EVERY_S`, so a gap is short however long the node was idle or down. Each hub is
-asked for it once. Lines that the record turns out to have are dropped, as all are after a kill.
+asked for it once, and told which ids the record has, since it has most of them, and all after a
+kill. Any other lines that it turns out to have are dropped.
 
 What has yet to be given is in `lacking.json`, beside the record's files.
 """
@@ -13,14 +14,14 @@ What has yet to be given is in `lacking.json`, beside the record's files.
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from concordance.durable import write_durably
+from concordance.durable import sync_path, write_durably
 from concordance.errors import ConcordanceError
 from concordance.node.record.entries import Asked, Entry, Event, Named, Refilled
 from concordance.node.record.files import FOLDER, RecordFiles, entries_in, files_in, last_time_s
@@ -30,6 +31,7 @@ from concordance.wire.messages import (
     MAX_AGO_MS,
     MAX_GAP_MS,
     MAX_GAPS,
+    MAX_RUNS,
     MAX_TREES,
     Keys,
     KeysWanted,
@@ -45,6 +47,7 @@ MARK_EVERY_S = 10.0
 _FILE = "lacking.json"
 _CLOCK_ERROR_S = 5.0  # that a restart of the machine may bring
 _LONGEST_WAIT_S = 90.0  # more than the longest deadline, from a question to its answer
+_FIRST_UNIQUE_ID = 1 << 32  # a hub whose ids begin at 1 repeats them in each run
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -54,6 +57,7 @@ class _Gap(msgspec.Struct):
     since_s: float
     length_s: float
     heard: list[str] = []  # the hubs that have given their lines
+    has: tuple[int, ...] = ()  # as in `RefillWanted`
 
 
 class _Lacking(msgspec.Struct):
@@ -135,7 +139,7 @@ class Refilling:
             if channel.peer.name not in gap.heard and gap.file not in self._lines[channel]:
                 self._lines[channel][gap.file] = []
                 ago_ms = min(max(int(1000 * (time.time() - gap.since_s)), 0), MAX_AGO_MS)
-                channel.send(RefillWanted(gap.file, ago_ms, int(1000 * gap.length_s)))
+                channel.send(RefillWanted(gap.file, ago_ms, int(1000 * gap.length_s), gap.has))
 
     def _last_gap(self) -> _Gap | None:
         for path in reversed(self._earlier):
@@ -145,7 +149,9 @@ class Refilling:
                     return None
                 down_s = max(self._started_s - last_s, 0)
                 length_s = min(down_s + 2 * _CLOCK_ERROR_S, MAX_GAP_MS / 1000)
-                return _Gap(int(path.stem), last_s - _CLOCK_ERROR_S, length_s)
+                sync_path(path)  # or a power cut could yet take what a kill has left
+                has = _runs_in(entries_in(path, last_s - 2 * _CLOCK_ERROR_S, lambda _: None))
+                return _Gap(int(path.stem), last_s - _CLOCK_ERROR_S, length_s, has=has)
         return None
 
     def _refill(self, gap: _Gap, lines: list[SentLine]) -> None:
@@ -175,6 +181,16 @@ class Refilling:
             self._files.append([(each.time_s, _encode(each)) for each in entries], ())
             self._files.append([], ())  # a mark, since a gap begins at the last frame's time
             self._files.sync()
+
+
+def _runs_in(entries: Iterable[Entry]) -> tuple[int, ...]:
+    """The longest runs of ids that got replies."""
+    asked = (zip(e.ids, e.sent, strict=True) for e in entries if isinstance(e, Asked))
+    replied = (id for batch in asked for id, sent in batch if isinstance(sent, bytes))
+    ids = {id for id in replied if id >= _FIRST_UNIQUE_ID}
+    edges = sorted(ids ^ {id + 1 for id in ids})
+    runs = sorted(zip(edges[::2], edges[1::2], strict=True), key=lambda run: run[0] - run[1])
+    return tuple(sorted(edge for run in runs[:MAX_RUNS] for edge in run))
 
 
 async def _stored(write: Callable[[], None]) -> bool:
