@@ -1,7 +1,9 @@
 """A restarted plug-in counts only once it has repeated every stored case."""
 
 import asyncio
+import hashlib
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +13,7 @@ from concordance.errors import ConcordanceError
 from concordance.files.settings import read_settings
 from concordance.hub.config import HubConfig
 from concordance.hub.nodes import drift
+from concordance.hub.nodes.catches import Rows
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
 from concordance.lab.cluster.cluster import Cluster
@@ -18,7 +21,7 @@ from concordance.lab.cluster.layout import Recipe
 from concordance.lab.synth.workload import write_workload
 from concordance.merge.rank import rank
 from concordance.wire.cohorts import Cohort
-from tests.epoch.builders import make_draft
+from tests.epoch.builders import make_calibration, make_draft
 from tests.hub.benches import NAMES, make_bench, until
 from tests.hub.test_drift import CANDIDATES
 from tests.replies import pack
@@ -116,3 +119,24 @@ def test_p5_a_stored_epoch_with_a_reserve_keeps_its_ranks():
     assert 0 < rank_in(stored, 1_000) <= rank(1_000, 0.025)
     assert terms_of_cohort(record, 1).record.rank == rank_in(record, 1_000)
     assert terms_of_cohort(stored, 1).record.rank == 0
+
+
+def test_a_row_keeps_its_stored_name_and_naming_all_reads_each_trimmed_case_once():
+    reads = []
+
+    class Counted(ScoredQuestion, frozen=True):
+        def __getattribute__(self, name):
+            reads.append(name)
+            return super().__getattribute__(name)
+
+    whole = make_calibration("first", 3)
+    trimmed = [Counted(whole.cutoff[0].asked, (), bytes([at, 9, 7, at])) for at in range(200)]
+    cases = (*trimmed[:50], *whole.cutoff, *trimmed[50:])
+    record = make_draft(whole, NAMES, 1)
+    rows = Rows(record, replace(whole, cutoff=cases[:100], extra=cases[100:]))
+    names = [rows.name(seat) for seat in range(4)]
+    assert len(reads) <= 2 * len(trimmed)
+    for seat, member in enumerate(record.members):
+        row = [each.replies[seat] if each.replies else each.levels[seat] for each in cases]
+        named = member.fingerprint, [each.asked.as_read for each in whole.cutoff], row
+        assert names[seat] == hashlib.sha256(msgspec.msgpack.encode(named)).digest()[:16]

@@ -13,7 +13,8 @@ Hubs merge their catches, so a hub that restarts, loses its disk or never drew t
 """
 
 import hashlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
+from functools import cached_property
 
 import msgspec
 from msgspec.structs import replace
@@ -35,11 +36,32 @@ def name_of_case(case: CalibrationQuestion) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode((case.as_read, case.candidates))).digest()[:4]
 
 
-def name_of_row(fingerprint: str, seat: int, cases: Sequence[ScoredQuestion]) -> bytes:
-    """It stays the same when other members are scored again, join or leave."""
-    row = [each.replies[seat] if each.replies else each.levels[seat] for each in cases]
-    texts = [each.asked.as_read for each in cases if each.replies]
-    return hashlib.sha256(msgspec.msgpack.encode((fingerprint, texts, row))).digest()[:_ROW_BYTES]
+class Rows:
+    """Names the members' rows of one calibration, with no step in Python for a trimmed case."""
+
+    def __init__(self, record: EpochRecord, calibration: Calibration) -> None:
+        self._members, self._cases = record.members, calibration.cutoff + calibration.extra
+        self._names: dict[int, bytes] = {}
+
+    @cached_property
+    def _whole(self) -> dict[int, ScoredQuestion]:
+        return {at: each for at, each in enumerate(self._cases) if each.replies}
+
+    @cached_property
+    def _levels(self) -> bytes:
+        blank = bytes(len(self._members))
+        return b"".join([each.levels or blank for each in self._cases])
+
+    def name(self, seat: int) -> bytes:
+        """It stays the same when other members are scored again, join or leave."""
+        if seat not in self._names:
+            row: list[int | bytes | None] = list(self._levels[seat :: len(self._members)])
+            for at, each in self._whole.items():
+                row[at] = each.replies[seat]
+            texts = [each.asked.as_read for each in self._whole.values()]
+            encoded = msgspec.msgpack.encode((self._members[seat].fingerprint, texts, row))
+            self._names[seat] = hashlib.sha256(encoded).digest()[:_ROW_BYTES]
+        return self._names[seat]
 
 
 def names_a_row(catch: Catch) -> bool:
@@ -54,11 +76,10 @@ def bears_on(catch: Catch, row: bytes) -> bool:
 
 def caught_in(caught: Caught, record: EpochRecord, calibration: Calibration) -> set[str]:
     """The members that must answer for a catch before they count in this epoch."""
-    cases, names = calibration.cutoff + calibration.extra, set[str]()
+    rows, names = Rows(record, calibration), set[str]()
     for seat, member in enumerate(record.members):
         if catches := [*filter(names_a_row, caught.get(member.name, ()))]:
-            row = name_of_row(member.fingerprint, seat, cases)
-            names.update(member.name for each in catches if bears_on(each, row))
+            names.update(member.name for each in catches if bears_on(each, rows.name(seat)))
     return names
 
 

@@ -17,6 +17,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import cache, partial
 from itertools import islice
 from weakref import WeakKeyDictionary
 
@@ -26,14 +27,7 @@ from msgspec.structs import replace
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
 from concordance.hub.faults import contained
 from concordance.hub.ledger.removed_cases import names_of
-from concordance.hub.nodes.catches import (
-    Caught,
-    bears_on,
-    merged,
-    name_of_case,
-    name_of_row,
-    names_a_row,
-)
+from concordance.hub.nodes.catches import Caught, Rows, bears_on, merged, name_of_case, names_a_row
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
@@ -92,6 +86,7 @@ class _Subject(Replayed):
         self.seats = {member.name: seat for seat, member in enumerate(record.members)}
         self.deadline_ms = max(_SHORTEST_DEADLINE_MS, 2 * record.deadline_ms)
         self.due_s: dict[Link, float] = {}
+        self.has_identifiers = cache(lambda case: identifiers_in(case.question, case.candidates))
         self.repeated = WeakKeyDictionary[Link, int]()  # probes
 
 
@@ -205,10 +200,10 @@ class DriftCheck:
 
     def rescored(self, before: Caught, record: EpochRecord, calibration: Calibration) -> None:
         """Settles catches from before the scoring, of members that it has just scored."""
-        cases = calibration.cutoff + calibration.extra
+        rows = Rows(record, calibration)
         for seat, member in enumerate(record.members):
             if catches := [e for e in before.get(member.name, ()) if e.row not in e.settled]:
-                settled = {name_of_row(member.fingerprint, seat, cases): _now_ms()}
+                settled = {rows.name(seat): _now_ms()}
                 self.learn({member.name: tuple(replace(e, settled=settled) for e in catches)})
 
     def processes(self, names: Iterable[str]) -> dict[str, bytes]:
@@ -220,17 +215,18 @@ class DriftCheck:
     ) -> None:
         """A process that ran from before the scoring until now need not give its row again."""
         cases, now = calibration.cutoff + calibration.extra, self.processes(before)
+        rows = Rows(record, calibration)
         for seat, member in enumerate(record.members):
             process = now.get(member.name)
             has_scored = any(is_recorded(each, seat) for each in cases)
             if process and process == before[member.name] and has_scored:
-                self._pass(member.name, name_of_row(member.fingerprint, seat, cases), process)
+                self._pass(member.name, rows.name(seat), process)
 
     def brings_back(self, record: EpochRecord, calibration: Calibration) -> None:
         """Before a `revert`. A process that was cleared since then never gave these rows."""
-        cases = calibration.cutoff + calibration.extra
+        rows = Rows(record, calibration)
         for seat, member in enumerate(record.members):
-            row = name_of_row(member.fingerprint, seat, cases)
+            row = rows.name(seat)
             if all(each.row != row for each in self.passed.get(member.name, ())):
                 self._pass(member.name, row, NOBODY)
 
@@ -467,7 +463,7 @@ class DriftCheck:
     ) -> list[tuple[ScoredQuestion, bytes]]:
         """The probes that got replies, with those. Other hubs hear any that belong to a sweep."""
         sweep, sent_s = subject.standings[seat].sweep, time.monotonic()
-        is_shared = sweep.left and not subject.standings[seat].pending
+        is_shared = bool(sweep.left) and not subject.standings[seat].pending
         replies = await self._replay(subject, seat, probes)
         given = [(p, each) for p, each in zip(probes, replies, strict=True) if each is not None]
         took_s, name = time.monotonic() - sent_s, link.channel.peer.name
@@ -490,7 +486,7 @@ class DriftCheck:
             0,
             subject.deadline_ms,
             catalogue=subject.catalogue,
-            readers=subject.record.readers,
+            readers={member.name: member.reader} if member.reader else {},
         )
         outcomes = await asyncio.gather(
             *(self._fanout.ask(panel, p.asked.as_read, list(p.asked.candidates)) for p in probes)
@@ -500,10 +496,10 @@ class DriftCheck:
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
         """The cases that the node owes, or else a few of each kind that it answered."""
         standing, again = subject.standings[seat], list[ScoredQuestion]()
-        for owed in standing.pending, self._doubted(subject, seat), standing.sweep.left:
-            most = standing.sweep.width if owed is standing.sweep.left else PROBES
+        for owed in standing.pending, self._doubted(subject, seat):
             while owed and not again:
-                again = owed[:most] = list(self._sendable(subject, owed[:most]))
+                again = owed[:PROBES] = list(self._sendable(subject, owed[:PROBES]))
+        again = again or standing.sweep.next_to_ask(partial(self._sendable, subject))
         again = again or standing.lean.suspects()[: PROBES // 2]
         drawn = max(-len(again) % PROBES if again else PROBES, standing.sweep.is_stuck)
         again += islice(self._drawn(subject, seat, subject.questions), drawn) if drawn else ()
@@ -531,7 +527,5 @@ class DriftCheck:
         service = subject.record.service
         names = (name for each in cases for name in names_of(each.asked, service))
         gone = self._links.pins.removed_cases.among(names, subject.record.number, subject.heeded)
-        kept = (each for each in cases if gone.isdisjoint(names_of(each.asked, service)))
-        return (
-            each for each in kept if not identifiers_in(each.asked.question, each.asked.candidates)
-        )
+        kept = (e for e in cases if not gone or gone.isdisjoint(names_of(e.asked, service)))
+        return (each for each in kept if not subject.has_identifiers(each.asked))

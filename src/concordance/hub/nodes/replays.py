@@ -3,13 +3,13 @@
 import math
 import random
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import islice
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
-from concordance.hub.nodes.catches import name_of_case, name_of_row
+from concordance.hub.nodes.catches import Rows, name_of_case
 from concordance.hub.nodes.noise import NoiseWatch, hardest
 from concordance.hub.nodes.repeats import Lean, differs, with_answer_at
 from concordance.merge.levels import FULL_REACH
@@ -20,12 +20,14 @@ _MOST_SILENCES = 3
 PROBES, _MOST_PROBES = 4, 64  # at once
 _QUEUEING_SHARE = 1 / 32  # of a replay's deadline. Other hubs may be asking live questions.
 
+Cases = list[ScoredQuestion]
+
 
 class Sweep:
     """The cases that one process has yet to repeat before it first counts."""
 
     def __init__(self, process: bytes = b"", cases: Iterable[ScoredQuestion] = ()) -> None:
-        self.process, self.left = process, list(cases)
+        self.process, self.left = process, {id(each): each for each in cases}
         self.heard: dict[int, bytes] = {}  # its replies to other hubs, by the case's id
         self.is_stuck = False  # it answered none of the last, so another case must show why
         self.width = PROBES
@@ -41,8 +43,18 @@ class Sweep:
 
     def next_heard(self) -> list[tuple[ScoredQuestion, bytes]]:
         """Some of the cases that are left and need not be asked, with their replies."""
-        heard = ((each, self.heard[id(each)]) for each in self.left if id(each) in self.heard)
-        return list(islice(heard, _MOST_PROBES)) if self.heard else []
+        self.heard = {key: reply for key, reply in self.heard.items() if key in self.left}
+        return [(self.left[key], self.heard[key]) for key in islice(self.heard, _MOST_PROBES)]
+
+    def next_to_ask(self, sendable: Callable[[Cases], Iterable[ScoredQuestion]]) -> Cases:
+        """The first that are left. Any that may not be sent are dropped."""
+        while first := list(islice(self.left.values(), self.width)):
+            asked = list(sendable(first))
+            for key in set(map(id, first)).difference(map(id, asked)):
+                del self.left[key]
+            if asked:
+                return asked
+        return []
 
     def end(self) -> None:
         """For when it has passed elsewhere."""
@@ -55,7 +67,8 @@ class Sweep:
         self.is_stuck = bool(self.left) and not done
         self._silences.update(sent - done if done else ())
         done.update(at for at in sent if self._silences[at] >= _MOST_SILENCES)
-        self.left[:] = [each for each in self.left if id(each) not in done]
+        for key in done:
+            self.left.pop(key, None)
         if not self.left:
             self.end()
 
@@ -91,8 +104,7 @@ class Replayed:
         self.cases = [*sample, *self.extra]
         self.places = {id(each): at for at, each in enumerate(self.cases)}
         self.standings = [Standing() for _ in record.members]
-        self._all = calibration.cutoff + calibration.extra
-        self._rows: dict[int, bytes] = {}
+        self.row = Rows(record, calibration).name  # by seat
         noises = dict(calibration.noises)
         self._hard = hardest(sample, record.ramp, record.steps, record.budget) if noises else set()
         for member, standing in zip(record.members, self.standings, strict=True):
@@ -103,13 +115,6 @@ class Replayed:
     @cached_property
     def _named(self) -> list[tuple[bytes, ScoredQuestion]]:
         return [(name_of_case(each.asked), each) for each in self.cases]
-
-    def row(self, seat: int) -> bytes:
-        """See catches.py."""
-        if seat not in self._rows:
-            fingerprint = self.record.members[seat].fingerprint
-            self._rows[seat] = name_of_row(fingerprint, seat, self._all)
-        return self._rows[seat]
 
     def begin_sweep(self, seat: int, process: bytes, dice: random.Random) -> None:
         """Starts a process that has yet to pass on every case, unless it has begun already."""
