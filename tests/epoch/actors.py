@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 from msgspec.structs import replace
@@ -437,6 +438,9 @@ class Hub:
 
     def caught_in(self, epoch):
         return set()
+
+    def sparing_files(self):
+        return nullcontext()
 
     def keep_only(self, records, *bridged):
         self.checked = list(records)

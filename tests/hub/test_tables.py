@@ -11,9 +11,10 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec import json
 from msgspec.structs import replace
 
-from concordance.epoch.codec import encode_calibration
+from concordance.epoch.codec import encode_calibration, stored_together
 from concordance.epoch.record import Calibration, Mute
 from concordance.epoch.rule import EpochRule
 from concordance.hub.consensus.archive import Epoch
@@ -54,6 +55,10 @@ async def files_become(folder, *records):
     async with asyncio.timeout(20):
         while {path.name for path in folder.glob("tables/*")} != set(map(key_of, records)):
             await asyncio.sleep(0.01)
+
+
+def keep(files, built):
+    return list(files.keeping_only({KEY: built}))
 
 
 def outcomes(rule):
@@ -206,28 +211,46 @@ def flipped(data, at):
 )
 def test_a_damaged_file_is_never_served_and_is_written_again(tmp_path, built, harm):
     files, path = TableFiles(tmp_path, SECRET), tmp_path / "tables" / KEY
-    files.keep_only({KEY: built})
+    keep(files, built)
     path.write_bytes(harm(path.read_bytes()))
     assert files.read(KEY) is None
-    files.keep_only({KEY: built})
+    keep(files, built)
     assert files.read(KEY).rule.checksum == built.rule.checksum
 
 
 def test_a_file_of_another_epoch_or_another_writer_is_never_unpickled(tmp_path, built, monkeypatch):
     monkeypatch.delattr(pickle, "loads")
-    TableFiles(tmp_path, SECRET).keep_only({KEY: built})
+    keep(TableFiles(tmp_path, SECRET), built)
     other = key_of(muting("down"))
     shutil.copy(tmp_path / "tables" / KEY, tmp_path / "tables" / other)
     assert TableFiles(tmp_path, SECRET).read(other) is None
     assert TableFiles(tmp_path, b"the secret of others").read(KEY) is None
 
 
-def test_a_small_table_outlasts_a_power_loss(tmp_path, built, monkeypatch):
-    synced = {}
-    monkeypatch.setattr(os, "fsync", lambda at: synced.update({os.fstat(at).st_ino: os.fstat(at)}))
-    TableFiles(tmp_path, SECRET).keep_only({KEY: built})
+@pytest.mark.parametrize("extra_bytes", [0, 20 << 20])
+def test_a_table_outlasts_a_power_loss_and_no_sync_is_large(
+    tmp_path, built, monkeypatch, extra_bytes
+):
+    synced, grown_bytes = {}, []
+
+    def sync(descriptor):
+        status = os.fstat(descriptor)
+        grown_bytes.append(status.st_size - synced.get(status.st_ino, 0))
+        synced[status.st_ino] = status.st_size
+
+    monkeypatch.setattr(os, "fsync", sync)
+    keep(files := TableFiles(tmp_path, SECRET), built._replace(numbering=np.ones(extra_bytes, "B")))
     for path in tmp_path, tmp_path / "tables", tmp_path / "tables" / KEY:
-        assert synced[path.stat().st_ino].st_size == path.stat().st_size
+        assert synced[path.stat().st_ino] == path.stat().st_size
+    assert max(grown_bytes) <= 2 << 20
+    assert files.read(KEY).numbering.sum() == extra_bytes
+
+
+def test_a_whole_number_for_a_float_changes_neither_the_key_nor_the_stored_epoch():
+    whole, decimal = (replace(RECORD, floor=each, accepted=(each, each)) for each in (0, 0.0))
+    assert key_of(whole) == key_of(decimal)
+    [one], [other] = (stored_together([each]).values() for each in (whole, decimal))
+    assert (one.stored, json.encode(one)) == (other.stored, json.encode(other))
 
 
 def test_tables_give_their_room_back_before_epochs_or_the_audit_lack_it(
@@ -235,11 +258,11 @@ def test_tables_give_their_room_back_before_epochs_or_the_audit_lack_it(
 ):
     files, disk = TableFiles(tmp_path, SECRET), SimpleNamespace(total=100 << 30, free=2 << 30)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: disk)
-    files.keep_only({KEY: built})
+    keep(files, built)
     assert files.read(KEY)
     for disk.free in (1200 << 20, (1536 << 20) + 100):  # too little to keep one, or to write one
         with pytest.raises(OSError, match="kept for epochs"):
-            files.keep_only({KEY: built})
+            keep(files, built)
         assert not list(tmp_path.glob("tables/*"))
 
 

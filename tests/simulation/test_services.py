@@ -93,6 +93,22 @@ def test_calibrating_reverting_and_removing_a_service_change_no_set_of_another(m
     assert "only service" in consortium.command("service", "remove", "default", check=False).stderr
 
 
+def test_a_hub_builds_no_table_of_any_service_or_bridge_after_a_power_cut(make_consortium):
+    consortium = make_consortium(bridge_s=3_600)
+    consortium.first_epoch()
+    add_lists(consortium)
+    consortium.command("mute", "hospital-03")
+    time.sleep(10)
+    log = consortium.cluster.processes["hub-0"].log  # which has calibrated
+    injection = consortium.cut_power("hub-0")
+    before = len(log.read_bytes())
+    consortium.mend(injection)
+    time.sleep(15)
+    assert answers(consortium, "lists", "hub-0")[0].bridged
+    after = log.read_bytes()[before:]
+    assert (after.count(b"read a cutoff table"), after.count(b"built a cutoff table")) == (4, 0)
+
+
 def test_a_night_scores_a_changed_hospital_for_every_service_in_one_epoch(consortium):
     added = add_lists(consortium).epoch
     before = {name: sets(consortium, name) for name in ("default", "lists")}

@@ -65,8 +65,14 @@ def decode_record(data: bytes) -> EpochRecord:
     return next(iter(decode_records(data).values()))
 
 
+def as_read(record: EpochRecord) -> EpochRecord:
+    """As any other process would have it. Equal records can encode differently, as 0 and 0.0 do."""
+    return _decode(_encode(record), type=EpochRecord)
+
+
 def stored_together(records: Sequence[EpochRecord]) -> dict[str, EpochRecord]:
     """The records of one epoch, each with the bytes of all. The others are a field of the first."""
+    records = [*map(as_read, records)]
     version = max(OF_0_7_0, *(each.format_needed for each in records))
     first, *others = (replace(each, format_version=version) for each in records)
     if not others:

@@ -79,7 +79,7 @@ class Fitting:
         plan, past, scores, calibration = self._plan, self._past, self._scores, self._calibration
         if previous is None and (others := await self._epochs.others()):
             previous = only_operators(others[0])  # their mutings hold in every service
-        draft, notes = await self._tuned(0, previous)
+        draft, notes = await self._tuned(0.0, previous)
         nodes = await self._tables.study(nodes_of, draft, calibration)
         draft = await past.steadied(self._epochs, Epoch(past.noted_in(draft, nodes), calibration))
         notes += past.notes(draft, partial(is_barred, self._links))

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from concordance.epoch.bridge import own_rule
-from concordance.epoch.codec import decode_calibration
+from concordance.epoch.codec import as_read, decode_calibration
 from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import EpochRule
 from concordance.hub.epochs.familiar_words import FamiliarWords
@@ -53,7 +53,7 @@ class Builder:
 
 def key_of(record: EpochRecord) -> str:
     """Covers the record's own rule, and the code. So any change of method counts."""
-    return hashlib.sha256(_CODE + msgspec.msgpack.encode(own_rule(record))).hexdigest()
+    return hashlib.sha256(_CODE + msgspec.msgpack.encode(as_read(own_rule(record)))).hexdigest()
 
 
 def code_digest(package: Path) -> bytes:

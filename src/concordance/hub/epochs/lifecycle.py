@@ -663,13 +663,14 @@ class Epochs:
             if not await self.changes.until(pending, RETRY_S if failed else None):
                 failed.clear()
                 continue
-            entry = pending()[0]
-            try:
-                await self._prepare_one(entry)
-            except Exception as error:  # one bad epoch must not stop the hub from serving the last
-                log.error("cannot prepare epoch %d: %r", entry.number, error)
-            if entry not in self._prepared:
-                failed.add((entry, self._archive.holds(entry)))
+            with self.tables.sparing_files():
+                while entries := pending():
+                    try:
+                        await self._prepare_one(entry := entries[0])
+                    except Exception as error:  # a bad epoch must not stop the last being served
+                        log.error("cannot prepare epoch %d: %r", entry.number, error)
+                    if entry not in self._prepared:
+                        failed.add((entry, self._archive.holds(entry)))
 
     async def _prepare_one(self, entry: Entry) -> None:
         if (epoch := await self._read(entry)) is None:

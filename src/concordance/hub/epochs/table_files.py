@@ -4,14 +4,15 @@ A file is named by its key, and holds a checksum and then a parcel. The checksum
 and is keyed with the hubs' secret, since a parcel runs code. A table is read whole and checked
 before use, so later damage can't reach a set.
 
-They are only a cache. Small ones are synced, since planes are the slowest to build again after a
-power loss. Syncing a large table could make a slow disk look stalled.
+They are only a cache, but are synced, since building one takes far longer than a hub's start. That
+is done a piece at a time, so that a slow disk never looks stalled, and no answer's sync waits long.
 """
 
 import errno
 import hmac
 import logging
-from collections.abc import Iterable, Mapping
+import os
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,7 +24,7 @@ from concordance.hub.parcels import packed, room_for, unpacked
 log = logging.getLogger(__name__)
 
 _CHECKSUM_BYTES = 64  # SHA-256 in hexadecimal, which also keeps the parcel aligned
-_MOST_SYNCED_BYTES = 8 << 20
+_PIECE_BYTES = 1 << 20
 _SHARE_OF_ROOM = 1.5  # more than the audit record leaves, so that tables give way first
 
 
@@ -54,8 +55,8 @@ class TableFiles:
         built: Built = unpacked(parcel)
         return built
 
-    def keep_only(self, tables: Mapping[str, Built]) -> None:
-        """Makes the folder hold these. Raises OSError if it can't, or if epochs need the room."""
+    def keeping_only(self, tables: Mapping[str, Built]) -> Iterator[bool]:
+        """The steps that make the folder hold these. Raises OSError if epochs need the room."""
         make_folder(self._folder, 0o700)
         self._remove_all_but(tables)
         try:
@@ -65,20 +66,28 @@ class TableFiles:
             raise
         for key, built in tables.items():
             if not (self._folder / key).exists():
-                self._write(key, packed(built))
+                yield from self._writing(key, packed(built))
 
-    def _write(self, key: str, pieces: list[bytes | memoryview]) -> None:
-        self._leave_room(size_bytes := sum(map(len, pieces)))
-        draft = self._folder / f"{key}{DRAFT_SUFFIX}"
+    def _writing(self, key: str, parts: list[bytes | memoryview]) -> Iterator[bool]:
+        """If the steps are abandoned, the next ones delete the draft."""
+        self._leave_room(sum(map(len, parts)))
+        draft, unsynced_bytes = self._folder / f"{key}{DRAFT_SUFFIX}", 0
         try:
             with draft.open("wb") as file:
-                file.writelines([self._checksum(key, pieces), *pieces])
+                for part in self._checksum(key, parts), *parts:
+                    for start in range(0, len(part), _PIECE_BYTES):
+                        unsynced_bytes += file.write(memoryview(part)[start:][:_PIECE_BYTES])
+                        if unsynced_bytes >= _PIECE_BYTES:
+                            file.flush()
+                            os.fsync(file.fileno())
+                            unsynced_bytes = 0
+                            yield True
+            sync_path(draft)
             draft.replace(self._folder / key)
-        finally:
+        except OSError:
             draft.unlink(missing_ok=True)
-        if size_bytes <= _MOST_SYNCED_BYTES:
-            sync_path(self._folder / key)
-            sync_path(self._folder)
+            raise
+        sync_path(self._folder)
 
     def _remove_all_but(self, keys: Iterable[str]) -> None:
         for name in {path.name for path in self._folder.iterdir()}.difference(keys):

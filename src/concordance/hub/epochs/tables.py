@@ -66,7 +66,7 @@ class Tables:
         self._working = asyncio.Lock()
         self._building = ""  # the key, if that is the work
         self._urgent, self._for_readers = _Spare(Worker()), _Spare(Worker(_READERS_NICENESS))
-        self._claims = 0
+        self._claims, self._may_read_files = 0, False
         self._trials: dict[asyncio.Task[EpochRule], str] = {}  # with their keys
         self._held: bytes | None = None  # the digest of the calibration that the child holds
         self.build_s = 0.0  # how long the last build took
@@ -75,10 +75,20 @@ class Tables:
     async def run(self) -> None:
         """Keeps the disk in step with the tables in use, until cancelled. Then ends the child."""
         async with aclosing(self._worker):
-            await self._changes.until(lambda: self._in_use)  # the files may be about to be read
             problem = None
             while True:
+                await self._changes.until(lambda: self._in_use and not self._may_read_files)
                 problem = await self._keep_files(problem)
+
+    @contextmanager
+    def sparing_files(self) -> Iterator[None]:
+        """While epochs are prepared. A file that is not in use may be the next to be read."""
+        self._may_read_files = True
+        try:
+            yield
+        finally:
+            self._may_read_files = False
+            self._changes.notify()
 
     async def prepare(
         self, record: EpochRecord, calibration: Calibration, *bridged: Epoch
@@ -254,8 +264,9 @@ class Tables:
         """One round, and the wait for the next. Returns why the tables aren't on disk, if so."""
         keys, problem = set(self._in_use), None
         try:
-            tables = {built.key: built for built in self._in_use.values()}
-            await disk.write(self._files.keep_only, tables)
+            steps = self._files.keeping_only({e.key: e for e in self._in_use.values()})
+            while await disk.write(lambda: next(steps, False)):
+                pass
         except OSError as error:
             if (problem := error.strerror) != last_problem:
                 log.warning("keeping no table on disk, so a restart will be slower: %s", problem)
