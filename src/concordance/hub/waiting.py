@@ -34,16 +34,27 @@ class Changes:
 
     def __init__(self) -> None:
         self._event = asyncio.Event()
+        self._followers: list[Changes] = []
         self.count = 0
+
+    def follow(self, *others: "Changes") -> None:
+        """From now on, each change of theirs is one of these too."""
+        for other in others:
+            other._followers.append(self)
 
     def notify(self) -> None:
         """Wakes everyone who is waiting now, so that each looks at the state again."""
         self.count += 1
         self._event.set()
-        self._event = asyncio.Event()
+        self._event.clear()
+        for follower in self._followers:
+            follower.notify()
 
     async def next(self, timeout_s: float | None = None) -> None:
         """Wait for the next change, or for the time to pass."""
+        if timeout_s is None:  # a timeout of None costs as much again as the wait
+            await self._event.wait()
+            return
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await self._event.wait()

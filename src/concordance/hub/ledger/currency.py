@@ -96,6 +96,7 @@ class Currency:
         # Until the members are the replicas' witnesses. hub/consensus/viewing.py does that.
         self.wait_for_view: Callable[[float], Awaitable[None]] = lambda wait_s: asyncio.sleep(0)
         self.changes = Changes()
+        self.changes.follow(orders.changes, epochs.changes, pins.echoed)
         self._read_ahead_for = 0  # an epoch, before which no order was acknowledged that it lacks
 
     @property
@@ -133,8 +134,7 @@ class Currency:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.exchange.run())
             tasks.create_task(self.keeper.run())
-            tasks.create_task(self._follow(self._orders.changes))
-            tasks.create_task(self._follow(self._epochs.changes))
+            tasks.create_task(self._vouch())
             tasks.create_task(self._brief_new_members())
             tasks.create_task(self._read_ahead())
             tasks.create_task(self._recover())
@@ -183,6 +183,10 @@ class Currency:
         if not self.exchange.is_recovered:
             await self.incarnations.begin(lambda: self.exchange.is_recovered)
             self.exchange.recover()
+
+    async def _vouch(self) -> None:
+        await self._orders.changes.until(lambda: self.exchange.is_recovered)
+        self._pins.allow_vouching()
 
     def _may_prove(self) -> bool:
         """Whether the members have shown their marks, and every replica that it gives pages."""
@@ -341,10 +345,3 @@ class Currency:
 
     async def _wait(self, condition: Callable[[], object]) -> bool:
         return await self.keeper.wait(condition, self.changes)
-
-    async def _follow(self, changes: Changes) -> None:
-        while True:
-            if self.exchange.is_recovered and not self._pins.may_vouch:
-                self._pins.allow_vouching()
-            self.changes.notify()
-            await changes.next()

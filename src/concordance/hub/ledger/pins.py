@@ -10,6 +10,7 @@ from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.removed_cases import RemovedCases
 from concordance.hub.ledger.standing import StandingOrders, incarnation_of
 from concordance.hub.ledger.witnesses import News, Witnesses
+from concordance.hub.waiting import Changes
 from concordance.wire.messages import OrdersPin
 
 IN_DOUBT = (
@@ -22,7 +23,10 @@ _GREETING = 1  # a probe that carries no mark, and is below all that `start_prob
 
 
 class OrderPins:
-    """Each node's latest `OrdersPin`. Changes are notified through the orders' `changes`.
+    """Each node's latest `OrdersPin`.
+
+    Each order brings several from every node, and they matter only to those who wait for echoes. So
+    all are notified through `echoed`, and only one with other news through the orders' `changes`.
 
     Nodes pin the highest mark that any hub announces. Marks are sealed with the hubs' secret, so a
     liar can only show one that is real. A higher mark with another seal is not believed, but nor is
@@ -36,6 +40,8 @@ class OrderPins:
         self, orders: StandingOrders, secret: bytes, pages: OrderPages | None = None
     ) -> None:
         self.probe = _GREETING  # nodes echo it, which shows that their pin was sent after it rose
+        self.echoed = Changes()
+        self.news = 0  # counts the pins that were more than an echo
         self.may_vouch = False  # this replica has recovered its orders from all the others
         self.may_ask = False  # since it started, it has shown once that its orders were current
         self.notes: dict[str, bytes] = {}  # sealed, for the nodes to keep: see epoch/views.py
@@ -49,6 +55,7 @@ class OrderPins:
         self._key = hmac.digest(secret, b"orders mark", "sha256")
         self._note_key = hmac.digest(secret, b"note of a view", "sha256")
         self._pins: dict[str, OrdersPin] = {}
+        self._stored: dict[str, OrdersPin] = {}  # the latest of each that was all on its disk
         self._unsealed: dict[str, bytes] = {}  # by node, any mark that lacks this hub's seal
         self._unchecked: set[bytes] = set()  # shown, and above this hub's mark when last looked at
 
@@ -109,7 +116,10 @@ class OrderPins:
 
         Its mark is believed only if it has the hubs' seal.
         """
+        gist, was_heard = self._gist(name), self.witnesses.is_heard(name)
         before, self._pins[name] = self._pins.get(name), pin
+        if pin.is_stored:
+            self._stored[name] = pin
         is_owed = self.witnesses.take(name, pin)
         if before is None or (before.notes, before.remembers) != (pin.notes, pin.remembers):
             self._take_notes(name, pin)
@@ -122,12 +132,22 @@ class OrderPins:
             self._check()
         elif is_new:
             self._unsealed[name] = mark
-        self._orders.changes.notify()
+        if gist != self._gist(name) or not was_heard:
+            self.news += 1
+            self._orders.changes.notify()
+        self.echoed.notify()
         return is_owed
+
+    def _gist(self, name: str) -> object:
+        """All that the node's pins tell this hub, but for their echoes."""
+        pins = filter(None, (self._pins.get(name), self._stored.get(name)))
+        said = [(each.epoch, each.confirmed, each.remembers, each.notes) for each in pins]
+        return said, self.is_in_doubt(name), max(self._unchecked, default=b"")
 
     def forget(self, name: str) -> None:
         """Drops the pin of a node whose link has ended."""
         self._pins.pop(name, None)
+        self._stored.pop(name, None)
         self._unsealed.pop(name, None)
         self.witnesses.forget(name)
 
@@ -141,7 +161,7 @@ class OrderPins:
 
     def has_stored(self, name: str, epoch: int) -> bool:
         """Whether the node says that its disk has a pin of at least this epoch."""
-        return (pin := self._pins.get(name)) is not None and pin.is_stored and pin.epoch >= epoch
+        return (pin := self._stored.get(name)) is not None and pin.epoch >= epoch
 
     def echoes(self, probe: int, names: Iterable[str]) -> list[OrdersPin]:
         """The pins that these nodes have sent since they saw the probe."""
@@ -187,7 +207,7 @@ class OrderPins:
     def keepers_of(self, notes: Notes) -> set[str]:
         """The nodes that say that they have these notes on disk."""
         sealed = {(name, self._seal_note(name, number)) for name, number in notes.items()}
-        return {n for n, pin in self._pins.items() if pin.is_stored and sealed <= pin.notes.items()}
+        return {name for name, pin in self._stored.items() if sealed <= pin.notes.items()}
 
     def _take_notes(self, node: str, pin: OrdersPin) -> None:
         """A node is not heard if it has lost its disk, or a false note may hide a real one."""

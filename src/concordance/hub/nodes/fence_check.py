@@ -54,7 +54,7 @@ class FenceCheck:
                 [*(e for e in echoes if e.epoch == panel.epoch), *awaited], *shape
             )
 
-        await self._links.changes.until(
+        await pins.echoed.until(
             lambda: is_proven(hoping=False) or not is_proven(hoping=True), panel.deadline_s
         )
         return is_proven(hoping=False)

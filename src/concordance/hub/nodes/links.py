@@ -156,6 +156,7 @@ class NodeLinks:
         self.by_name: dict[str, Link] = {}
         self.shown: Activation | None = None  # the highest that any node has shown
         self.changes = Changes()
+        pins.echoed.follow(self.changes)  # a node that leaves will echo nothing
         self.on_messages: Callable[[str, list[FromNode]], None] = lambda name, messages: None
         self.errands: list[Callable[[str, list[FromNode]], None]] = []  # they hear the same
         # By kind of message. They hear any node, a quarantined one too.
@@ -181,19 +182,23 @@ class NodeLinks:
 
     async def run(self) -> None:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
-        told, could_ask = None, False
+        pins, orders, told, known, could_ask = self.pins, self._orders, None, None, False
         while True:
-            before = told
-            told = self.pins.announcement, self.pins.notes, self.quarantined, self.addresses
-            for link in list(self.by_name.values()):
-                if self._is_revoked(link.channel.peer):
-                    link.channel.close(REVOKED)
+            before, knew = told, known
+            told = pins.announcement, pins.notes, self.quarantined, self.addresses
+            # Most changes are only steps of the replicas' exchange, which nothing here rests on.
+            replicas = self._consortium, self._former, pins.is_replica_away()
+            known = len(orders.log), orders.mark, pins.news, pins.may_ask, replicas
+            if known != knew:
+                for link in list(self.by_name.values()):
+                    if self._is_revoked(link.channel.peer):
+                        link.channel.close(REVOKED)
+                self.changes.notify()
             if told != before:
                 self._announce_to_all()
-            if self.pins.may_ask and not could_ask:  # the links are of use only from now
+            if pins.may_ask and not could_ask:  # the links are of use only from now
                 could_ask, self._last_opened_s = True, time.monotonic()
-            self.changes.notify()
-            await self._orders.changes.next()
+            await orders.changes.next()
 
     def follow(self, consortium: Consortium, former: tuple[SigningKey, ...]) -> None:
         """Takes the replicas' keys."""
