@@ -32,6 +32,8 @@ from concordance.wire.channel import WITH_NODE, Channel
 from concordance.wire.numbering import Numbering
 from concordance.wire.tls import Credentials
 
+LATE_MS = 1_000
+
 
 def cpu_s(pid):
     """By the process's own clock, which counts threads that have ended too."""
@@ -84,12 +86,13 @@ class BareHub:
     def closed(self, channel):
         pass
 
-    async def ask(self, size):
+    async def ask(self, size, late_ms=0):
         if not size:
             await asyncio.sleep(1)
             return
         asked = msgspec.Raw(msgspec.msgpack.encode(list(itertools.islice(self.questions, size))))
-        terms = int(1000 * time.monotonic()), 600_000, asked, self.digest, 0, self.options.reach
+        sent_ms, deadline_ms = int(1000 * time.monotonic()) - late_ms, 6 * late_ms or 600_000
+        terms = sent_ms, deadline_ms, asked, self.digest, 0, self.options.reach
         for channel, fingerprint in self.ready.items():
             scorer = fingerprint if channel.runs_0_6 else f"{fingerprint} {questions.PACKING}"
             channel.send_now(m.Questions(-1, scorer, *terms, takes_blocks=True))
@@ -110,7 +113,7 @@ class BareHub:
             before_s = {source: sum(map(cpu_s, pids)) for source, pids in groups.items()}
             batches, end_s = 0, time.monotonic() + self.options.seconds
             while time.monotonic() < end_s:
-                await self.ask(size)
+                await self.ask(size, LATE_MS if self.options.late and batches % 10 else 0)
                 batches += 1
             for source, pids in groups.items():
                 each_us = 1e6 * (sum(map(cpu_s, pids)) - before_s[source]) / batches / len(pids)
@@ -126,6 +129,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--reach", type=int, default=80)
     parser.add_argument("--lists", action="store_true")
+    parser.add_argument("--late", action="store_true", help="9 batches in 10 seem to have queued")
     options = parser.parse_args()
     folder, recipe = options.folder, Recipe(options.workload, hubs=1)
     with Cluster(folder) if folder.exists() else Cluster.create(folder, recipe) as cluster:

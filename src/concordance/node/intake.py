@@ -4,7 +4,9 @@ A node wakes for a question or two with cold caches, and each Python call then t
 So all that stays the same from batch to batch is worked out once, as `Terms`.
 """
 
+import asyncio
 import math
+from collections import deque
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -37,12 +39,14 @@ from concordance.wire.numbering import unpack
 
 _CLOCK_WINDOW_MS = 2_000
 _BACKLOG_SHARE = 1 / 8  # of the deadline, spent on the way here
+_CATCHING_UP_S = 0.003  # in each turn of the loop
 _NO_NAMES = Names(0, [])
 
 # (scorer, deadline_s, left_s): whether a batch could be scored in time
 Consider = Callable[[OpenScorer, float, float], tuple[bool, Capacity | None]]
 # From a batch's texts, lists and any findings, the first few replies. The others become jobs.
 AtOnce = Callable[[Sequence[str], Sequence[list[str]], Sequence[bytes]], list[bytes]]
+_Given = tuple[Sequence[str], Sequence[list[str]], Sequence[bytes]]
 
 _decode_questions = msgspec.msgpack.Decoder(list[Question]).decode
 
@@ -96,6 +100,7 @@ class Intake:
         self.taken = self.declined = 0  # questions
         self._consider = consider
         self._handle = handle
+        self._late = deque[tuple[float, Callable[[], bool], Callable[[], None]]]()  # with expiries
         self.at_once_for: Callable[[OpenScorer, bool], AtOnce | None] = lambda *_: None
         self.habits, self.forms_habits = Habits(), False
         self.has_room_for: Callable[[OpenScorer, Hashable], bool] = lambda *_: False
@@ -122,7 +127,7 @@ class Intake:
             return
         ids, texts, listed, _, seals, findings = zip(*map(astuple, questions))  # noqa: B905
         lists = listed if batch.catalogue else _unpacked(listed, terms.numbered)
-        sent: list[Any] = []
+        sent: list[Any] = [None] * len(ids)
         kept, names = texts if terms.keeps_text else [*map(len, texts)], terms.names
         asked = Asked(
             time(), terms.hub, batch.epoch, batch.reach, names.number, ids, kept, listed, sent
@@ -130,28 +135,53 @@ class Intake:
         asked.callers = seals
         if kept is texts and abs(batch.sent_s - asked.time_s) > ALIKE_S:
             asked.hub_s = batch.sent_s
-        if is_prompt and terms.at_once is not None:
-            sent += terms.at_once(texts, lists, findings if terms.has_findings else ())
-            if sent and self._recorder is not None:
-                done = asked if len(sent) == len(ids) else asked.only(range(len(sent)))
-                if not self._recorder.note(done, names):
-                    sent.clear()
-            if sent:
-                if batch.takes_blocks:
-                    terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, sent))
-                else:
-                    terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), sent))
-                self.taken += len(sent)
-                if self.forms_habits and len(sent) == len(ids):
-                    self._learn(terms, batch, asked, now_s * 1000.0 - batch.sent_ms - queued_ms)
-        if len(sent) < len(ids):
-            self.habits.forget()  # later batches must take their turns behind these
-            expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
-            rest = list(enumerate(zip(questions, lists, strict=True)))[len(sent) :]
-            sent += [None] * len(rest)
-            if self._recorder is not None:
-                self._recorder.note_unfinished(asked, names, expires_s)
-            self._make_jobs(terms, batch, rest, asked, expires_s, is_prompt=is_prompt)
+        expires_s = now_s + (batch.deadline_ms - queued_ms) / 1000
+        given = texts, lists, findings if terms.has_findings else ()
+        if is_prompt and self._reply_at_once(terms, batch, asked, given):
+            if self.forms_habits:
+                self._learn(terms, batch, asked, now_s * 1000.0 - batch.sent_ms - queued_ms)
+            return
+        if self._recorder is not None:
+            self._recorder.note_unfinished(asked, names, expires_s)
+        jobs = partial(self._make_jobs, terms, batch, questions, lists, asked, expires_s, is_prompt)
+        if is_prompt or terms.at_once is None or expires_s <= now_s:
+            jobs()
+            return
+        if not self._late:
+            asyncio.get_running_loop().call_soon(self._catch_up)
+        self._late.append(
+            (expires_s, partial(self._reply_at_once, terms, batch, asked, given), jobs)
+        )
+
+    def _catch_up(self) -> None:
+        """Late batches wait for fresh ones. As jobs they would cost too much to ever catch up."""
+        until_s = monotonic() + _CATCHING_UP_S
+        try:
+            while self._late and (now_s := monotonic()) < until_s:
+                expires_s, reply_at_once, make_jobs = self._late.popleft()
+                if now_s < expires_s and not reply_at_once():
+                    make_jobs()
+        finally:
+            if self._late:
+                asyncio.get_running_loop().call_soon(self._catch_up)
+
+    def _reply_at_once(self, terms: Terms, batch: Questions, asked: Asked, given: _Given) -> bool:
+        """Replies to the first of the questions, and says whether that was all."""
+        if terms.at_once is None or not (replies := terms.at_once(*given)):
+            return False
+        ids, count = asked.ids, len(replies)
+        asked.sent[:count] = replies
+        if self._recorder is not None:
+            done = asked if count == len(ids) else asked.only(range(count))
+            if not self._recorder.note(done, terms.names):
+                asked.sent[:count] = [None] * count
+                return False
+        if batch.takes_blocks:
+            terms.channel.send_now(*blocks_of(ids[0], terms.confirmed, replies))
+        else:
+            terms.channel.send_now(*map(Reply, ids, repeat(terms.confirmed), replies))
+        self.taken += count
+        return count == len(ids)
 
     def _learn(self, terms: Terms, batch: Questions, entry: Asked, least_lag_ms: float) -> None:
         """Only the plainest batches leave a habit: live ones, for the built-in ranker."""
@@ -171,13 +201,16 @@ class Intake:
         self,
         terms: Terms,
         batch: Questions,
-        rest: list[tuple[int, tuple[Question, list[str]]]],
+        questions: list[Question],
+        lists: Sequence[list[str]],
         entry: Asked,
         expires_s: float,
-        *,
         is_prompt: bool,
     ) -> None:
         """Any load report leaves first, so that the hub can shed load before replies are late."""
+        self.habits.forget()  # later batches must take their turns behind these
+        numbered = enumerate(zip(questions, lists, strict=True))
+        rest = [(at, each) for at, each in numbered if entry.sent[at] is None]
         channel, scorer, left_s = terms.channel, terms.scorer, expires_s - monotonic()
         report = LoadReport(batch.report, "declined" if left_s > 0 else "expired")
         is_live, shares = batch.epoch > CALIBRATION, set[int]()  # that the scorer has room for

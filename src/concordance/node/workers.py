@@ -37,7 +37,9 @@ from concordance.wire.messages import CALIBRATION, Capacity
 log = logging.getLogger(__name__)
 
 _INLINE_TURN_S = 0.003  # the longest that the links wait behind an inline scorer
-_AT_ONCE_S = 0.01  # or behind one batch, since a hub pays less for replies that come together
+# Or behind one batch, since a hub pays less for replies that come together. It is processor time,
+# or a node that is short of that would turn to jobs, which cost more.
+_AT_ONCE_S = 0.01
 _QUICK_S = 0.002  # a call that takes less is not worth a thread of its own
 _LOOK_S = 0.01  # how often the loop looks at a thread that is working through quick calls
 _QUICK_CALLS_EACH = 8  # for each thread that it then adds
@@ -134,19 +136,21 @@ class Workers:
         lists: Sequence[list[str]],
         findings: Sequence[bytes] = (),
     ) -> list[bytes]:
-        """An inline scorer's replies to the first of these, while they need no queue or retry."""
+        """An inline scorer's replies to the first of these, while they need no queue or retry.
+
+        The built-in ranker passes any jobs. A job costs more than that does, so a busy node that
+        once had some would never be rid of them.
+        """
         replies: list[bytes] = []
-        if not self._is_idle:
+        if not self._is_idle and (self._running or not scorer.native_replies):
             return replies
-        started_s, asked = (
-            time.monotonic(),
-            findings if findings and scorer.takes_findings else texts,
-        )
+        asked = findings if findings and scorer.takes_findings else texts
+        started_s, until_s = time.monotonic(), time.thread_time() + _AT_ONCE_S
         try:
             while more := scorer.next_replies(asked, lists, len(replies)):
                 replies += more
                 self.fault = ""
-                if len(replies) == len(texts) or time.monotonic() > started_s + _AT_ONCE_S:
+                if len(replies) == len(texts) or time.thread_time() > until_s:
                     break
         except BaseException as error:  # it is then tried again as a job
             self.failures += 1
