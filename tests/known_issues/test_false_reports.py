@@ -1,7 +1,6 @@
 """What hubs and commands say of themselves, where it is not so."""
 
 import asyncio
-import json
 import time
 from unittest import mock
 
@@ -15,7 +14,6 @@ from tests.hub.test_audit_journal import ask
 from tests.hub.test_audit_summaries import story
 from tests.known_issues.showing import known, the_fault
 from tests.simulation.calls import send
-from tests.simulation.test_proving import pilot as pilot
 from tests.simulation.test_services import add_lists, answers
 
 
@@ -35,18 +33,6 @@ def test_the_status_shows_that_a_second_service_refuses_every_question(make_cons
     status = consortium.cluster.status("hub-0")
     with the_fault():
         assert status.refusing or status.budget_in_use or status.alerts
-
-
-@pytest.mark.simulated
-@pytest.mark.long
-@known("it writes a report only if some question got a set")
-def test_evaluate_leaves_no_report_unwritten_in_silence(pilot, tmp_path):
-    cases, report = tmp_path / "live.jsonl", tmp_path / "report.html"
-    rows = (json.dumps({"question": e.question, "answer": e.answer}) for e in pilot.live[:9])
-    cases.write_text("\n".join(rows))
-    done = pilot.command("evaluate", cases, "--accept-unproven", "--report", report)
-    with the_fault():
-        assert report.exists() or "report" in done.stdout + done.stderr
 
 
 @pytest.mark.simulated

@@ -137,7 +137,7 @@ def test_what_is_learnt_reorders_the_same_set_and_asks_no_new_question(page, cli
 
     for question in (each.question for each in labelled(cluster)):
         checks, after = followed(answer := client.ask(question, details=True))
-        if (expected := texts(in_groups(after))) != texts(in_groups(answer.answers)):
+        if (expected := texts(after)) != texts(in_groups(answer.answers)):
             break
     reply_with(page, msgspec.to_builtins(answer))  # a late node could give another
     ask(page, question)
@@ -380,22 +380,26 @@ def test_one_click_corrects_a_mark_and_its_leads_are_no_set(page, client):
     said = ["no " * (each.mark == "absent") + each.text for each in first.reading]
     expect(marks(page)).to_have_text(said)
     expect(page.locator("#unread bdi")).to_have_text(first.unread)
-    with page.expect_request("**/v1/answers") as refused:
+    with page.expect_request("**/v1/answers") as asked:
         marks(page).get_by_text("wheeze").click()
     corrected = [replace(e, mark="present") if e.text == "wheeze" else e for e in first.reading]
-    sent = refused.value.post_data_json
+    sent = asked.value.post_data_json
     assert "question" not in sent and sent["findings"] == msgspec.to_builtins(corrected)
     expect(page.get_by_label("wheeze is present")).to_be_focused()
-    with page.expect_request("**/v1/answers") as accepted:
-        page.get_by_role("button", name="Show unchecked leads").click()
-    assert len({each.value.headers["concordance-question"] for each in (refused, accepted)}) == 1
     leads = client.ask(findings=corrected, accept_unproven=True).leads
     expect(page.locator("#leads bdi")).to_have_text(texts(leads))
     expect(page.locator("#unread")).to_be_visible()
-    expect(page.locator("#result :is(.rows, .bar, #reliance)")).to_have_count(0)
-    assert "%" not in page.locator("#result").inner_text()
+    expect(page.locator("#leads :is(.rows, .bar)")).to_have_count(0)
+    assert "%" not in page.locator("#leads").inner_text()
+    expect(page.locator("#first-read")).to_contain_text("as it was first read")
+    expect(names(page, "supported")).to_have_text(first_rows(first))
 
+    with page.expect_request(lambda again: "findings" in (again.post_data or "")) as again:
+        page.locator("#question").press("Enter")
+    assert again.value.post_data_json["findings"] == sent["findings"]
+    expect(page.locator("#leads bdi")).to_have_text(texts(leads))
     page.get_by_role("button", name="Confirm the diagnosis").click()
+    expect(page.locator("#answer-question")).to_have_value(MISREAD)
     expect(confirm(page, COLI)).to_contain_text("Saved")
     page.get_by_label("The mark of fever").select_option("relative")
     expect(marks(page).filter(has_text="fever")).to_have_text("relative: fever")
@@ -403,6 +407,7 @@ def test_one_click_corrects_a_mark_and_its_leads_are_no_set(page, client):
     page.get_by_role("button", name="Undo the corrections").click()
     expect(marks(page)).to_have_text(said)
     expect(page.locator("#reliance")).to_be_visible()
+    expect(page.locator("#leads")).to_have_count(0)
 
 
 def test_the_next_question_gets_no_leads_unasked(page):

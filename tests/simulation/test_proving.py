@@ -97,3 +97,11 @@ def test_p1_hubs_prove_the_epoch_by_themselves_once_the_last_diagnoses_have_come
     time.sleep(120)
     assert pilot.command("calibrate", "--if-changed").returncode == 0
     assert pilot.ask().coverage == 0.95
+
+
+def test_evaluate_leaves_no_report_unwritten_in_silence(pilot, tmp_path):
+    cases, report = tmp_path / "live.jsonl", tmp_path / "report.html"
+    rows = (json.dumps({"question": e.question, "answer": e.answer}) for e in pilot.live[:9])
+    cases.write_text("\n".join(rows))
+    done = pilot.command("evaluate", cases, "--accept-unproven", "--report", report, check=False)
+    assert done.returncode and "no report was written" in done.stderr

@@ -117,9 +117,10 @@ def _card_of(answer: Answer) -> Json:
     cause = "some hospitals did not reply"
     cause += ", or only the guide suggests them" if answer.guided else ""
     cause = "the service has just been updated" if answer.bridged else cause
+    first = "likeliest" if answer.guided else "best supported"
     titles = {
         "must_not_miss": "Must not be missed",
-        "assured": "Supported by the hospitals, with the best supported first",
+        "assured": f"Supported by the hospitals, with the {first} first",
         "unassured": "With support from few hospitals or none",
         "precaution": f"Kept as a precaution, since {cause}",
     }

@@ -147,7 +147,8 @@ def ask(
     promised = as_promised(answer.coverage)
     say(f"Sets hold the right answer on at least {promised} of questions like the")
     say("calibration's, if it is among the candidates or in the catalogue.")
-    say("The best supported come first. The order carries no guarantee.")
+    first = "likeliest by the guide" if answer.guided else "best supported"
+    say(f"The {first} come first. The order carries no guarantee.")
     _say_id(answer)
     _say_uncounted(answer)
     return None

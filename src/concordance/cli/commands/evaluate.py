@@ -66,9 +66,10 @@ def evaluate(
             )
         if found.epochs:
             require_same_catalogue(client, labelled, max(found.epochs))
+    source = f"{file.name}, in the service {service}" if service else file.name
     found.lacking = labelled.lacking
     if report and found.answered:  # first, since a closed pipe ends the command
-        report.write_text(render(found, file.name), encoding="utf-8")
+        report.write_text(render(found, source), encoding="utf-8")
     if as_json:
         say_json(found)
     elif found.answered:
@@ -77,6 +78,8 @@ def evaluate(
         say(*verdicts.on_leads(found))
     if not (found.answered or found.leads):
         raise ConcordanceError(f"no question was answered: {found.first_refusal}")
+    if report and not found.answered:
+        raise ConcordanceError(f"no report was written to {report}, since no question got a set")
 
 
 def _wait_for_any_bridge(client: "Client") -> None:

@@ -59,13 +59,16 @@ export class Catalogue {
     return offers.slice(0, 10 * MOST_OFFERS).filter(isFirst).slice(0, MOST_OFFERS);
   }
 
-  #namesIn(line) {
+  // Whether a name or a code stands in the text exactly.
+  standsIn(text) {
+    return this.#namesIn(text, () => []).length > 0;
+  }
+
+  #namesIn(line, slipsOf = (word, index) => [...index.keys()].filter((each) => isSlip(word, each))) {
     const index = (this.#words ??= indexOfWords(this.#byName.keys()));
     const written = [...line.matchAll(WORD)].slice(0, MOST_WORDS);
     const typed = written.map(([word]) => fold(word));
-    const meant = typed.map((word) =>
-      index.has(word) ? [word] : [...index.keys()].filter((each) => isSlip(word, each)),
-    );
+    const meant = typed.map((word) => (index.has(word) ? [word] : slipsOf(word, index)));
     return written.flatMap((first, at) =>
       meant[at]
         .flatMap((word) => index.get(word))

@@ -14,7 +14,9 @@ export function element(tag, properties = {}, ...children) {
 // Right-to-left text stays apart from the sentence around it.
 export const isolated = (text) => element("bdi", {}, text);
 
-export function button(onclick, properties, ...children) {
+// A double click counts once, since the first may have put another button under the pointer.
+export function button(act, properties, ...children) {
+  const onclick = (event) => (event.detail < 2 ? act(event) : undefined);
   return element("button", { type: "button", onclick, ...properties }, ...children);
 }
 

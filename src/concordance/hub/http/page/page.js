@@ -23,6 +23,7 @@ let hubs = null; // while signed in
 let status = null; // a hub's newest, with an epoch
 let owner; // whose text the page holds, as the hubs name them
 // The `question` on show, any corrected `findings` that were asked in its place, its `reading` and its `reply`.
+// If corrections got only leads, those stand `beside` the typed question's reply.
 let turn = null;
 const list = new ListField(() => (isOpen() ? showTurn() : forgetTurn()));
 
@@ -183,9 +184,12 @@ const askedIn = ({ question, findings }) => (findings ? { findings } : { questio
 
 // With every mark as it was first read, it is the typed question again.
 function correct(findings, focused) {
-  const { question, reading, acceptsLeads } = turn;
+  const { question, reading } = turn;
   const corrected = haveSameMarks(findings, reading.first) ? undefined : findings;
-  take({ question, findings: corrected, reading: { ...reading, findings }, acceptsLeads, id: randomId() }, focused);
+  const typed = turn.findings ? turn.typed : turn.reply?.answers && turn;
+  const acceptsLeads = typed ? Boolean(corrected) : turn.acceptsLeads;
+  const mine = { question, findings: corrected, reading: { ...reading, findings }, typed, acceptsLeads };
+  take({ ...mine, id: randomId() }, focused);
 }
 
 function askForLeads() {
@@ -273,9 +277,16 @@ async function ask(mine, isWanted) {
 }
 
 // The button is never disabled, as that would take the focus from it.
-function submit(event) {
+async function submit(event) {
   event.preventDefault();
-  if (!turn || turn.reply) take({ question: byId("question").value.trim(), id: randomId() });
+  if (turn && !turn.reply) return;
+  if (turn?.findings) return correct(turn.findings);
+  const [earlier, mine] = [turn, { question: byId("question").value.trim(), id: randomId() }];
+  if (earlier?.beside) mine.reading = earlier.reading; // a refusal must not drop the corrections
+  await take(mine);
+  if (turn !== mine || !earlier?.beside) return;
+  if (!mine.reply.answer_id) mine.beside = earlier.beside;
+  else if (mine.reading.first.length === earlier.reading.first.length) correct(earlier.reading.findings);
 }
 
 // Corrected marks go as data, but they are still typed words. So cases that were data, such as
@@ -285,7 +296,7 @@ function asLeads({ answers, ...reply }) {
   return answers ? { ...reply, leads: answers, unproven } : reply;
 }
 
-// A set never stands beside other marks than it was given for, so it goes at once.
+// The earlier set goes at once, and returns only under words that say which marks it was given for.
 async function take(mine, focused) {
   turn = mine;
   closeForm();
@@ -297,6 +308,9 @@ async function take(mine, focused) {
   if (reply.reading && !mine.findings) {
     const { reading: first, unread = [], answers } = reply;
     mine.reading = { findings: first, first, unread, gaveSet: Boolean(answers) };
+  }
+  if (mine.findings && mine.typed && reply.leads) {
+    turn = { ...mine.typed, isAskingWhy: false, reading: mine.reading, beside: reply };
   }
   showTurn();
   if (focused) return byId(focused)?.focus();

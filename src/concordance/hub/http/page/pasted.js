@@ -17,6 +17,7 @@ const START = new RegExp(
     String.raw`|(?:(?:\[x\]|${MARK}+)\s+)+|(?!["“'‘(\[<])${MARK}+)(?=.*[\p{L}\p{N}])`,
   "iu",
 );
+const COUNT = /(?<=^|[\s,;])(?:#[0-9]{1,3}[.:)]?|\(?(?:[0-9]{1,3}|[a-z])[.)]|[0-9]{1,3}[-:])(?= ?\p{L})/giu;
 const BULLETS = /^(?:[•‣⁃·∙■□▪▫▶▸►◆◇○●◦☐❖➔➜➢➣➤\p{Co}]\s*|[*-]\s+)+$/u; // Word's are letters in a font
 const LONGEST_PAIR = 300;
 const CODE_AND_NAME = / ?(?:[-–—:=] ?|[([])| /g; // what stands between them
@@ -36,7 +37,7 @@ export function readTable(pasted, chosen, catalogue) {
   };
   const isKnown = (text) => conditionsIn(text, catalogue).length > 0;
   const isName = (cell) => isKnown(cell) || isKnown(cell.replace(START, ""));
-  const lines = (pasted.match(LINE) ?? []).filter(isFilled);
+  const lines = withNumberedRows((pasted.match(LINE) ?? []).filter(isFilled), choose, isName);
   const cutAt = (text, signs) => (signs !== "\t" && isName(text.trim()) ? [text] : piecesOf(text, signs));
   const cut = (text, kinds) => kinds.reduce((pieces, signs) => pieces.flatMap((e) => cutAt(e, signs)), [text]);
 
@@ -66,9 +67,34 @@ export function readTable(pasted, chosen, catalogue) {
     });
   const width = rows.reduce((most, { cells }) => Math.max(most, cells.length), 0);
   const columns = Array.from({ length: width }, (_, at) => rows.map(({ cells }) => cells[at] ?? ""));
-  const column = columnOfNames(columns, choose, isName);
+  const column = columnOfNames(columns, choose, isName, catalogue);
   if (column !== undefined) nameRows(rows, columns[column], choose, isKnown);
   return { choices, rows, column, width };
+}
+
+// A line such as "1. gout 2. flu" may be several rows, as "1. diabetes type 2. Stable" is not.
+function withNumberedRows(lines, choose, isName) {
+  const cut = lines.map((line) => (isName(line.trim()) ? [line] : numberedParts(line)));
+  const several = cut.filter(({ length }) => length > 1);
+  if (!several.length) return lines;
+  const options = { rows: "start new rows", nothing: "are part of the names" };
+  const areNames = several.flat().every((part) => isName(part.trim()));
+  return choose("numbers", "The numbers within a line", options, areNames ? "rows" : undefined) === "rows" ? cut.flat() : lines;
+}
+
+// The line is cut before each count that follows its first one, in the same shape.
+function numberedParts(line) {
+  const counts = [...line.matchAll(COUNT)];
+  const starts = counts.slice(0, 1);
+  const shapeOf = ([text]) => text.replace(/[0-9]+/, "1").replace(/[a-z]/, "a").replace(/[A-Z]/, "A");
+  for (const each of counts.slice(1)) {
+    const last = starts.at(-1);
+    const isNext = shapeOf(each) === shapeOf(last) && placeIn(each[0]) === placeIn(last[0]) + 1;
+    if (isNext && hasLetter(line.slice(last.index + last[0].length, each.index))) starts.push(each);
+  }
+  const places = [0, ...starts.slice(1).map(({ index }) => index)];
+  const parts = places.map((place, at) => line.slice(place, places[at + 1]).replace(/[ ,;]+$/, ""));
+  return parts.length > 1 && !line.includes("\t") ? parts : [line];
 }
 
 function piecesOf(line, signs) {
@@ -100,14 +126,16 @@ function unquoted(cell) {
 }
 
 // It is settled if only one column has words, or else by where the catalogue's names are.
-function columnOfNames(columns, choose, isName) {
+// A name among another column's words may be a second diagnosis, and unsettles it.
+function columnOfNames(columns, choose, isName, catalogue) {
   const filled = [...columns.keys()].filter((at) => columns[at].some(isFilled));
   if (filled.length < 2) return filled[0];
   const worded = filled.filter((at) => columns[at].some((cell) => /\p{L}{2}/u.test(cell)));
   const known = filled.filter((at) => columns[at].some(isName));
   const settled = [known, known.filter((at) => worded.includes(at)), worded].find(({ length }) => length === 1);
   const options = Object.fromEntries(filled.map((at) => [at, `column ${at + 1}: ${columns[at].find(isFilled)}`]));
-  const answer = choose("column", "The conditions are in", options, settled?.[0]);
+  const isRival = (at) => at !== settled?.[0] && columns[at].some((cell) => catalogue.standsIn(cell));
+  const answer = choose("column", "The conditions are in", options, worded.some(isRival) ? undefined : settled?.[0]);
   return answer === undefined ? undefined : Number(answer);
 }
 

@@ -44,6 +44,7 @@ const DOUBTS = {
 };
 
 const UNASSURED = "In the set, with support from few hospitals or none";
+const FALSE_SCORES = "could all come from hospitals that give false scores.";
 const PRECAUTIONS = "Kept as a precaution";
 const RARE = "Too rare to exclude";
 
@@ -91,10 +92,11 @@ export function showReply(turn, status, listed, actions) {
   const asked = [
     element("blockquote", { id: "asked", dir: "auto" }, turn.question),
     turn.reading && readingSection(turn.reading, actions.correct),
+    ...(turn.beside && reply.answers ? besideTheSet(turn.beside) : []),
   ];
   const invited = reply.answer_id && invitation(turn.findings ?? turn.question, reply);
   if (reply.answers) return showAnswer(turn, status, listed, actions, asked, invited);
-  if (reply.leads) return showResult("Only leads, and no checked set", ...asked, ...leadParts(turn), invited);
+  if (reply.leads) return showResult("Only leads, and no checked set", ...asked, unproven(reply.unproven), leadsBox(reply), invited);
   if (reply.code === "not_proven") {
     const offer = element(
       "div",
@@ -102,7 +104,7 @@ export function showReply(turn, status, listed, actions) {
       button(actions.askForLeads, { id: "show-leads", className: "quiet" }, "Show unchecked leads"),
       paragraph("hint", "Leads are what the hospitals' records suggest. Nobody knows how often they are wrong."),
     );
-    return showResult("No set was given", ...asked, unproven(turn, reply.detail), offer, invited);
+    return showResult("No set was given", ...asked, unproven(reply.detail), offer, invited);
   }
   const words = reply.words ?? refusalText(reply, status.epoch);
   const refusal = element("p", { className: "notice alarm", role: "alert" }, words);
@@ -111,23 +113,28 @@ export function showReply(turn, status, listed, actions) {
 }
 
 // The hub's own words may name its fields, so they are shown only where they don't.
-function unproven({ findings, reading }, why) {
-  const cause = findings && reading.gaveSet
-    ? " It has too few cases with corrected marks. Try writing the question again, with each denial " +
-      "in a sentence of its own."
-    : /^[^`_$]+$/.test(why ?? "") && ` ${why[0].toUpperCase()}${why.slice(1)}.`;
+function unproven(why) {
+  const cause = /^[^`_$]+$/.test(why ?? "") && ` ${why[0].toUpperCase()}${why.slice(1)}.`;
   return element("p", { id: "unproven", className: "notice", role: "alert" }, REFUSALS.not_proven, cause);
 }
 
+function besideTheSet(corrected) {
+  const words =
+    "The set below is for the question as it was first read, since the service has not been checked on " +
+    "corrected marks. For a checked set, write the question again, with each denial in a sentence of its own.";
+  const title = element("h3", {}, "With your corrections: only leads");
+  return [leadsBox(corrected, title), element("p", { id: "first-read", className: "notice" }, words)];
+}
+
 // Leads claim nothing, so they are a sentence, with no rows, no bars and no promise.
-function leadParts(turn) {
-  const { leads, unproven: why, unusual } = turn.reply;
+function leadsBox({ leads, unusual }, title) {
   const inWords = (some) => some.flatMap(({ text }, at) => [at && "; ", isolated(text)]);
   const rest = leads.slice(FIRST_LEADS);
   const more = element("summary", {}, `And ${number(rest.length)} more`);
-  const box = element(
+  return element(
     "section",
     { id: "leads" },
+    title,
     leads.length
       ? element("p", {}, "The hospitals' records suggest: ", ...inWords(leads.slice(0, FIRST_LEADS)), ".")
       : element("p", {}, "The hospitals' records suggest nothing."),
@@ -135,7 +142,6 @@ function leadParts(turn) {
     paragraph("hint", "The right answer may often be missing here, and nothing is ruled out."),
     unusual && paragraph("hint", "The question's words are unusual too, so the records may hold nothing like it."),
   );
-  return [unproven(turn, why), box];
 }
 
 // In an open epoch, the entries of the clinician's list narrow what is shown.
@@ -159,6 +165,7 @@ function showAnswer(turn, status, listed, { askWhy, learn }, asked, invited) {
     headline(kept.length - precautions.length, precautions.length, chosen.size),
     ...asked,
     ...cautions(answer, status),
+    answer.answers.length === status.epoch.conditions && caution(wholeSet(answer)),
     isOpen && narrowing(listed, chosen.size, hidden),
     gravestSection(kept.filter((each) => each.must_not_miss), kept),
     kept.length > 1 && checksSection(turn.next, learn),
@@ -228,6 +235,13 @@ function cautions(answer, { alerts }) {
   return [answer.unusual && unusual, ...doubts.map((kind) => caution(DOUBTS[kind]))];
 }
 
+function wholeSet({ missing }) {
+  const why = missing.length
+    ? "Hospitals that did not reply might have supported anything, so asking again may help."
+    : "The hospitals' records support too little for this consortium's cases to rule any out.";
+  return `This set holds every condition, and rules nothing out. ${why}`;
+}
+
 function narrowing(listed, chosen, hidden) {
   const unknown = listed.length - chosen;
   const supported = number(hidden.filter(isAssured).length);
@@ -275,30 +289,33 @@ function supportedSection(supported, answer, isUnchecked) {
     ? "The hospitals only compared the names on your list with each other. Nothing checked that " +
       "these are conditions, and some name comes out ahead even if none fits."
     : "Any of these may be the answer.";
+  const first = answer.guided ? "likeliest by the hospitals' shared model" : "best supported";
   const parts = [
     assured.length &&
       section(
         "assured",
         isUnchecked ? "The nearest matches on your list" : assuredTitle(answer),
-        `${meaning} The best supported come first. A bar compares support, and is not a probability.${large}`,
+        `${meaning} The ${first} come first. A bar compares support, and is not a probability.${large}`,
         rows(assured, answer.answers),
       ),
     unassured.length &&
       section(
         "unassured",
         UNASSURED,
-        "Any of these may be the answer too. But the support for them could all come from " +
-          "hospitals that give false scores.",
+        `Any of these may be the answer too. But the support for them ${FALSE_SCORES}`,
         rows(unassured),
       ),
   ];
   return supported.length && element("div", { id: "supported" }, ...parts);
 }
 
-// It has no bars, since the hospitals' support was for the first question.
+// It has no bars, since the hospitals' support was for the first question. Groups would hide the order.
 function reorderedSection(supported) {
   const explanation = "Nothing was added or dropped, and any of these may still be the answer.";
-  return supported.length && section("supported", "The same set, reordered by what you learnt", explanation, rows(supported));
+  const alone = supported.map((each) => ({ ...each, group: undefined, isUnassured: !isAssured(each) }));
+  const warning = alone.some((each) => each.isUnassured) && caution(`Support from few hospitals or none ${FALSE_SCORES}`);
+  const title = "The same set, reordered by what you learnt";
+  return supported.length && section("supported", title, explanation, warning, rows(alone));
 }
 
 function precautionSection(precautions, { guided, bridged }) {

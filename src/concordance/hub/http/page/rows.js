@@ -31,6 +31,7 @@ const row = (each, strongest) =>
     isolated(each.text),
     each.must_not_miss && element("span", { className: "short grave" }, "must not be missed"),
     each.isMarked && mark(),
+    each.isUnassured && element("span", { className: "hint" }, "support from few hospitals or none"),
     bar(each, strongest),
     ...reasons(each),
   );
@@ -42,7 +43,7 @@ export function everyRow(conditions, compared) {
   return element("ul", { className: "rows" }, ...conditions.map((each) => row(each, strongest)));
 }
 
-// A group stands where its strongest kind would.
+// A group stands where its first kind would, and has the bar of its strongest.
 function lines(conditions, strongest, isOpen) {
   const groups = new Map();
   for (const each of conditions) {
@@ -57,7 +58,7 @@ function lines(conditions, strongest, isOpen) {
       {},
       element("span", {}, isolated(kinds[0].group), `, ${kinds.length} kinds`),
       marked && mark(`${marked} on the shorter list`),
-      bar(kinds[0], strongest),
+      bar({ assured_support: strongestOf(kinds) }, strongest),
     );
     const open = isOpen || kinds.some((each) => reasons(each).some(Boolean));
     const list = element("ul", { className: "rows" }, ...kinds.map((each) => row(each, strongest)));
