@@ -178,7 +178,8 @@ parser.add_argument("--seed", type=int, default=17)
 parser.add_argument("--helpers", type=int, help="for a tree that has them")
 parser.add_argument("--stages", action="store_true")
 parser.add_argument("--spy", help="a command to run beside each load, with {pid} and {word}")
-OPTIONS = parser.parse_args()
-with (OPTIONS.workload / "heldout.jsonl").open() as lines:
-    TEXTS = [json.loads(line)["question"] for line in islice(lines, 10_000)]
-main(OPTIONS)
+if __name__ == "__main__":
+    OPTIONS = parser.parse_args()
+    with (OPTIONS.workload / "heldout.jsonl").open() as lines:
+        TEXTS = [json.loads(line)["question"] for line in islice(lines, 10_000)]
+    main(OPTIONS)

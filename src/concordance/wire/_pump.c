@@ -44,6 +44,12 @@ static PyObject *make(PyObject *module, PyObject *args) {
         pthread_mutex_init(&pump->lock, NULL);
         pump->loop.bell = loop_bell, pump->thread.bell = thread_bell;
         pump->most_frame_bytes = most_frame_bytes, pump->flush_soon = Py_NewRef(flush_soon);
+        if (!begin_watching(pump)) {
+            PyErr_SetFromErrno(PyExc_OSError);
+            close(pump->watcher);
+            Py_DECREF(flush_soon);
+            Py_CLEAR(handle);
+        }
     }
     return handle;
 }

@@ -64,10 +64,11 @@ typedef struct Line {
     size_t read_in, put_off_in, place_in; /* the numbers of calls of `take` */
     Py_ssize_t place; /* of its last read, in the list that `take` made */
     /* The thread's: */
-    struct Line *next;
+    struct Line *next, *asked_before, *asked_after; /* the last two are among the awaited */
     Queue unsent;
     bool has_ended, has_spoken, is_awaited, is_unframed;
-    size_t written_at, asked, held_bytes;
+    short events; /* for which it is watched */
+    size_t asked, held_bytes;
     Owed owed[MOST_OWED]; /* a ring */
     uint8_t held[]; /* the start of a frame, and room for the rest and a record more */
 } Line;
@@ -87,8 +88,10 @@ typedef struct {
     Queue untaken;
     size_t takes;
     /* The thread's: */
-    Line *lines;
-    size_t count, writes;
+    Line *lines, *awaited; /* the second was asked last, of those that are still silent */
+    size_t count;
+    int watcher;
+    bool has_paused; /* some line is not read until the loop has taken its news */
 } Pump;
 
 static double now_ms(void) {

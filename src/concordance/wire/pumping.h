@@ -1,10 +1,8 @@
 /* The pump's thread. It seals and sends, reads and unseals, and picks out the blocks that are owed. */
 #pragma once
 
-#include "parcels.h"
+#include "watching.h"
 
-#include <errno.h>
-#include <poll.h>
 #include <unistd.h>
 
 #define READ_BYTES (20 << 10)
@@ -21,12 +19,39 @@ static void drop_unsent(Line *line) {
     line->unsent_bytes = 0;
 }
 
+static void set_awaited(Pump *pump, Line *line, bool is_awaited) {
+    if (line->is_awaited) {
+        if (line->asked_before) line->asked_before->asked_after = line->asked_after;
+        *(line->asked_after ? &line->asked_after->asked_before : &pump->awaited) = line->asked_before;
+    }
+    if ((line->is_awaited = is_awaited)) {
+        line->asked_before = pump->awaited, line->asked_after = NULL;
+        if (pump->awaited) pump->awaited->asked_after = line;
+        pump->awaited = line;
+    }
+}
+
 static void end(Pump *pump, Line *line) {
     tls.ERR_clear_error(); /* or the next session would be blamed for it */
     if (line->has_ended) return;
-    line->has_ended = true, line->is_awaited = false;
+    line->has_ended = true;
+    set_awaited(pump, line, false);
+    watch_for(pump, line, 0);
     drop_unsent(line);
     push(&pump->thread.outbox, &line->ending);
+}
+
+/* Overhead takes the thread's time, so Python's meter must see it before much more is read. */
+static bool may_read(Line *line) {
+    return !line->has_ended && line->untaken_bytes < MOST_UNTAKEN_BYTES &&
+           line->untaken_overhead_bytes < READ_BYTES;
+}
+
+/* Call it after each read or write. */
+static void watch_again(Pump *pump, Line *line) {
+    bool is_read = may_read(line);
+    if (!watch_for(pump, line, (is_read ? POLLIN : 0) | (line->unsent.first ? POLLOUT : 0))) end(pump, line);
+    if (!is_read && !line->has_ended) pump->has_paused = true, set_awaited(pump, line, false);
 }
 
 static bool would_block(void) { return errno == EAGAIN || errno == EINTR; }
@@ -59,8 +84,8 @@ static void send_new(Pump *pump, Parcel *plain) {
         let_go(owed);
         *owed = plain->owed;
         /* A peer that ignored the last batch has stalled, and must not hold up others' replies. */
-        line->is_awaited = line->has_spoken && !line->has_ended, line->has_spoken = false;
-        line->written_at = ++pump->writes;
+        set_awaited(pump, line, line->has_spoken && !line->has_ended);
+        line->has_spoken = false;
     }
     Parcel *parcel = line->has_ended ? NULL : sealed(plain);
     free(plain);
@@ -71,6 +96,7 @@ static void send_new(Pump *pump, Parcel *plain) {
     } else {
         line->unsent_bytes += parcel->size - parcel->sent;
         push(&line->unsent, parcel);
+        watch_again(pump, line);
     }
 }
 
@@ -144,17 +170,12 @@ static void unseal(Pump *pump, Line *line) {
     if (has_failed) end(pump, line);
 }
 
-/* Overhead takes the thread's time, so Python's meter must see it before much more is read. */
-static bool may_read(Line *line) {
-    return !line->has_ended && line->untaken_bytes < MOST_UNTAKEN_BYTES &&
-           line->untaken_overhead_bytes < READ_BYTES;
-}
-
 static void read_all(Pump *pump, Line *line) {
     char bytes[READ_BYTES];
     for (ssize_t size = READ_BYTES; size == READ_BYTES && may_read(line);) {
         if ((size = recv(line->socket, bytes, READ_BYTES, 0)) < 0 && would_block()) return;
-        line->has_spoken = true, line->is_awaited = false;
+        line->has_spoken = true;
+        set_awaited(pump, line, false);
         if (size <= 0 || tls.BIO_write(tls.SSL_get_rbio(line->session), bytes, size) != size)
             end(pump, line);
         else unseal(pump, line);
@@ -166,37 +187,37 @@ static void read_all(Pump *pump, Line *line) {
 static void open_line(Pump *pump, Line *line) {
     line->next = pump->lines, pump->lines = line, pump->count++;
     unseal(pump, line); /* some may have come with the handshake */
+    watch_again(pump, line);
 }
 
 static void close_line(Pump *pump, Line *line) {
     Line **place = &pump->lines;
     while (*place != line) place = &(*place)->next;
     *place = line->next, pump->count--;
+    set_awaited(pump, line, false);
+    watch_for(pump, line, 0); /* since a child that is starting may share the socket */
     drop_unsent(line);
     for (size_t at = 0; at < MOST_OWED; at++) let_go(&line->owed[at]);
     close(line->socket);
     push(&pump->thread.outbox, &line->closing);
 }
 
-/* Waits, and then serves every socket that is ready. Returns the awaited line that was asked last. */
-static Line *serve_sockets(Pump *pump, int timeout_ms) {
-    struct pollfd polls[1 + pump->count], *at = polls;
-    *at++ = (struct pollfd){.fd = pump->thread.bell, .events = POLLIN};
-    for (Line *line = pump->lines; line; line = line->next) {
-        short events = (may_read(line) ? POLLIN : 0) | (line->unsent.first ? POLLOUT : 0);
-        *at++ = (struct pollfd){.fd = events ? line->socket : -1, .events = events};
-        if (timeout_ms && !(events & POLLIN) && !line->has_ended) timeout_ms = HOLD_MS;
+/* Waits, and then serves every socket that is ready. */
+static void serve_sockets(Pump *pump, int timeout_ms) {
+    Line *line = pump->has_paused ? pump->lines : NULL;
+    for (pump->has_paused = false; line; line = line->next) watch_again(pump, line);
+    if (timeout_ms && pump->has_paused) timeout_ms = HOLD_MS;
+    Ready ready[1 + pump->count];
+    int count = wait_for_any(pump, ready, pump->thread.outbox.first ? 0 : timeout_ms);
+    for (Ready *each = ready; each < ready + count; each++) {
+        if (!each->line) {
+            silence(&pump->thread);
+            continue;
+        }
+        if (each->events & ~POLLOUT) read_all(pump, each->line);
+        if (each->events & ~POLLIN) send_more(pump, each->line);
+        watch_again(pump, each->line);
     }
-    while (poll(polls, 1 + pump->count, timeout_ms) < 0 && errno == EINTR) continue;
-    if ((at = polls)->revents) silence(&pump->thread);
-    Line *awaited = NULL;
-    for (Line *line = pump->lines; at++, line; line = line->next) {
-        if (at->revents & ~POLLOUT) read_all(pump, line);
-        if (at->revents & ~POLLIN) send_more(pump, line);
-        if (line->is_awaited && may_read(line) && (!awaited || line->written_at > awaited->written_at))
-            awaited = line;
-    }
-    return awaited;
 }
 
 /* Returns whether the loop must be told at once. */
@@ -216,7 +237,8 @@ static void serve(Pump *pump) {
     double until_ms = 0; /* for which the news may be held, if there is any */
     while (!orders.is_last) {
         bool is_due = obey(pump, orders = collect(pump, &pump->thread));
-        Line *awaited = serve_sockets(pump, is_due || news->first ? 0 : -1);
+        serve_sockets(pump, is_due ? 0 : -1);
+        Line *awaited = pump->awaited;
         if (!is_due && !news->first) continue;
         if (!until_ms) until_ms = now_ms() + HOLD_MS;
         if (is_due || !awaited || now_ms() >= until_ms) {
@@ -228,4 +250,5 @@ static void serve(Pump *pump) {
             if (polls->revents) silence(&pump->thread);
         }
     }
+    close(pump->watcher);
 }
