@@ -46,13 +46,13 @@ class Failing:
             self.refusals += unasked <= outcome.panel.may_lack < unasked + failed
         if not self._runs and None not in outcome.replies:
             return
-        epoch = outcome.panel.epoch
-        replied, suspects = NodeState.REPLIED, self._suspects
-        for name, state in zip(outcome.panel.names, outcome.states, strict=True):
-            if (state is replied and name not in suspects) or not (link := self._links.get(name)):
+        panel, suspects = outcome.panel, self._suspects
+        epoch = panel.epoch
+        for name in suspects.union(panel.silent_in(outcome.replies)):
+            if name not in panel.seats or not (link := self._links.get(name)):
                 continue
-            if state is replied:
-                suspects.remove(name)
+            if (state := outcome.states[panel.seats[name]]) is NodeState.REPLIED:
+                suspects.discard(name)
                 self._runs.pop(link, None)
             elif remembered_s := _remembered_s(link, state, outcome):
                 suspects.add(name)

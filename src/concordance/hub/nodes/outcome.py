@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from itertools import compress, repeat
+from operator import is_
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -84,9 +86,7 @@ class Panel:
 
     def silent_in(self, replies: Sequence[bytes | None]) -> list[str]:
         """The members that have none of these. It takes no step in Python for the others."""
-        seat = -1
-        seats = [seat := replies.index(None, seat + 1) for _ in range(replies.count(None))]
-        return [self.names[each] for each in seats]
+        return [*compress(self.names, map(is_, replies, repeat(None)))]
 
     def choices(self, listed: Sequence[str]) -> int:
         """How many candidates a question with this list is scored on."""
@@ -154,8 +154,7 @@ class Outcome(Struct, frozen=True):
 
     def named(self, *states: NodeState) -> frozenset[str]:
         """The members that are in any of these states."""
-        pairs = zip(self.panel.names, self.states, strict=True)
-        return frozenset(name for name, state in pairs if state in states)
+        return frozenset(compress(self.panel.names, map(states.__contains__, self.states)))
 
     def without_reply(self) -> list[str]:
         """The members, muted ones too, that the question went without."""
@@ -178,17 +177,19 @@ class Outcome(Struct, frozen=True):
         that was not asked or lost its link. One that was passed over cost the answer's own wait,
         unless more stayed silent than the size bound allows for.
         """
-        panel, costs_ms = self.panel, []
+        panel, costs_ms, answer_ms = self.panel, [], self.answer_ms
+        pending, replied = NodeState.PENDING, NodeState.REPLIED  # quicker to look up
         silent = self.named(NodeState.PENDING) - panel.muted
         is_costly = self.expired or len(silent) > panel.dispensable
         for name, state, wait_ms in zip(panel.names, self.states, self.waits_ms, strict=True):
-            if state is NodeState.PENDING:
-                costs_ms.append(math.inf if is_costly or name in panel.muted else self.answer_ms)
+            if state is pending:
+                costs_ms.append(math.inf if is_costly or name in panel.muted else answer_ms)
             elif wait_ms is None:
                 costs_ms.append(math.inf if state is NodeState.RELIEVED else math.nan)
             elif name in panel.muted:
                 costs_ms.append(wait_ms)
+            elif state is replied:
+                costs_ms.append(wait_ms if wait_ms < answer_ms else answer_ms)
             else:
-                has_replied = state is NodeState.REPLIED
-                costs_ms.append(min(wait_ms, self.answer_ms) if has_replied else math.inf)
+                costs_ms.append(math.inf)
         return costs_ms
