@@ -445,7 +445,7 @@ async def test_observers_also_get_what_a_muted_node_sent_after_the_answer(bench)
 @scenario
 async def test_a_hub_is_not_ready_while_too_few_nodes_are_confirmed(bench):
     epochs = SimpleNamespace(wait_to_answer=lambda: asyncio.sleep(0, bench.epoch))
-    epochs.answering, currency = lambda: bench.epoch, SimpleNamespace(is_current=lambda: True)
+    epochs.answering, currency = lambda *_: bench.epoch, SimpleNamespace(is_current=lambda: True)
     readiness = Readiness(currency, epochs, None, bench.links, None)
     asking = Asking(SimpleNamespace(epochs=epochs, links=bench.links, readiness=readiness), None)
     for name in NAMES:

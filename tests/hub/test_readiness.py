@@ -1,6 +1,7 @@
 """How a hub takes the outcomes of its own questions."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import MagicMock
 
 import pytest
@@ -37,7 +38,7 @@ def test_a_hub_goes_by_its_last_ten_rehearsals_and_then_stops(monkeypatch, outco
     panel.quorum, panel.budget, links.pins.is_behind = 1, 0, False
     links.present.return_value = {"a": MagicMock(confirmed=True)}
     failing, epochs.tables.drift.silent = answerer.failing, set()
-    failing.last_s = failing.refusals = failing.questions.return_value = 0
+    failing.refusals, failing.last_s, failing.questions.return_value = Counter(), 0, 0
     readiness, seen = Readiness(MagicMock(), epochs, None, links, answerer), []
     left = iter(outcomes)
 

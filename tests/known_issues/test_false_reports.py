@@ -1,38 +1,16 @@
 """What hubs and commands say of themselves, where it is not so."""
 
 import asyncio
-import time
 from unittest import mock
 
 import pytest
 
-from concordance.client.errors import TooManyMissing
 from concordance.epoch.store import DiskError
 from concordance.hub.audit.store import SummaryStore
-from tests.faults.scorers import FACTORY, script
 from tests.hub.test_audit_journal import ask
 from tests.hub.test_audit_summaries import story
 from tests.known_issues.showing import known, the_fault
 from tests.simulation.calls import send
-from tests.simulation.test_services import add_lists, answers
-
-
-@pytest.mark.simulated
-@pytest.mark.long
-@known("hubs rehearse only the first service, whose replies clear the nodes")
-def test_the_status_shows_that_a_second_service_refuses_every_question(make_consortium):
-    consortium = make_consortium(scorer=FACTORY, hubs=1)
-    consortium.first_epoch(deadline_ms=1_000)
-    add_lists(consortium, deadline_ms=150)
-    for name in consortium.nodes[:3]:
-        script(consortium.cluster, name, delay_s=0.3)
-    for _ in range(2):
-        with pytest.raises(TooManyMissing):
-            answers(consortium, "lists", "hub-0")
-        time.sleep(10)
-    status = consortium.cluster.status("hub-0")
-    with the_fault():
-        assert status.refusing or status.budget_in_use or status.alerts
 
 
 @pytest.mark.simulated

@@ -11,8 +11,12 @@ import pytest
 
 from concordance.client.errors import Refusal, TooManyMissing
 from concordance.hub.answering import deciding
+from concordance.hub.audit.record import Audit
 from tests.clusters import eventually
 from tests.end_to_end.test_monitoring import scrape
+from tests.faults.scorers import FACTORY, script
+from tests.simulation.calls import send
+from tests.simulation.test_services import add_lists, answers
 
 pytestmark = [pytest.mark.simulated, pytest.mark.long]
 
@@ -96,3 +100,42 @@ def test_a_hub_that_raises_on_every_question_says_so_and_pages(consortium, monke
         assert any("internal_error" in each for each in cluster.status("hub-0").alerts)
     assert_recovers(consortium)
     cluster.processes["hub-0"].log.write_text("")  # which has the tracebacks
+
+
+def test_the_status_shows_that_a_second_service_refuses_every_question(make_consortium):
+    consortium = make_consortium(scorer=FACTORY, hubs=1)
+    consortium.first_epoch(deadline_ms=1_000)
+    add_lists(consortium, deadline_ms=150)
+    cluster, late = consortium.cluster, consortium.nodes[:3]
+    for name in late:
+        script(cluster, name, delay_s=0.3)
+    with pytest.raises(TooManyMissing):
+        answers(consortium, "lists", "hub-0")
+    for wait_s in 10, 120:
+        time.sleep(wait_s)
+        consortium.ask()
+        status = cluster.status("hub-0")
+        assert status.refusing.startswith("in the service lists, too many nodes")
+        assert [each.name for each in status.nodes if each.missing] == late
+        assert any("so questions are refused" in each for each in status.alerts)
+        assert urlopen(f"{cluster.urls['hub-0']}/health/ready").status == 200
+    assert "not answering" in consortium.command("status", "--service", "lists").stdout
+    assert "not answering" not in consortium.command("status", "--service", "default").stdout
+    for name in late:
+        script(cluster, name, delay_s=0)
+    assert_recovers(consortium)
+
+
+def test_a_hub_is_unready_while_its_questions_fail_in_the_audit_record(consortium, monkeypatch):
+    with monkeypatch.context() as broken:
+        broken.setattr(Audit, "add", lambda *_: 1 / 0)
+        for _ in range(5):
+            assert not cause_at(consortium, "hub-0")
+            body = {"question": consortium.history.questions[0].question}
+            assert send(consortium, "hub-0", "POST", "/v1/answers", body)[0] == 500
+        time.sleep(10)
+        assert "fail inside this hub" in cause_at(consortium, "hub-0")
+    consortium.ask("hub-0")
+    assert not cause_at(consortium, "hub-0")
+    for process in consortium.cluster.processes.values():
+        process.log.write_text("")  # or the fault's traceback would fail the clean-up

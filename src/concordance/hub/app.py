@@ -181,6 +181,7 @@ class Hub:
                 calibrator,
                 Promoter(own, links, peers, confirmations, calibrator),
                 Muting(own, outages, orders, config.automatic_muting),
+                Readiness(currency, epochs, audit, links, answerer, own.service),
                 LiveWatch(confirmations.sample if audit else None, own.service),
                 ListLengths(),
             )
@@ -188,7 +189,6 @@ class Hub:
         services = Services(epochs, service)
         helpers = Helpers(most_helpers() if config.helpers is None else config.helpers)
         answerer = Answerer(config.name, epochs, links, fanout, audit, [services.observe], helpers)
-        readiness = Readiness(currency, epochs, audit, links, answerer)
         spot_checks = None
         if checks := config.spot_checks:
             spot_checks = SpotChecks(checks, ServiceEpochs(epochs, checks.service), answerer, shown)
@@ -223,7 +223,6 @@ class Hub:
             catching_up=catching_up,
             answerer=answerer,
             helpers=helpers,
-            readiness=readiness,
             spot_checks=spot_checks,
             shown=shown,
             services=services,
@@ -253,7 +252,6 @@ class Hub:
             "shutting out revoked hubs": partial(_shut_out_revoked, orders, links, peers),
             "loading certificates": partial(_follow_certificates, credentials, https_certificate),
             "keeping helpers": helpers.run,
-            "checking readiness": readiness.run,
             "collecting deposits": audit.collector.run if audit else None,
             "tending the audit record": audit.tend if audit else None,
             "refilling nodes' records": audit.refills.run if audit else None,

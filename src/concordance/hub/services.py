@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from concordance.hub.answering.list_lengths import ListLengths
 from concordance.hub.answering.live_watch import LiveWatch
+from concordance.hub.answering.readiness import Readiness
 from concordance.hub.calibration.calibrator import Calibrator
 from concordance.hub.calibration.promoting import Promoter
 from concordance.hub.consensus.archive import WholeEpoch
@@ -28,6 +29,7 @@ class Service:
     calibrator: Calibrator
     promoter: Promoter
     muting: Muting
+    readiness: Readiness
     live_watch: LiveWatch
     list_lengths: ListLengths
 
@@ -35,6 +37,7 @@ class Service:
         """Its duties, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(keep_going("reviewing live traffic", self.muting.run))
+            tasks.create_task(keep_going("checking readiness", self.readiness.run))
             tasks.create_task(keep_going("proving on confirmed cases", self.promoter.run))
 
 

@@ -1,4 +1,4 @@
-"""Whether this hub would answer a sound question now, and if not, why.
+"""Whether this hub would answer one service's sound question now, and if not, why.
 
 `/health/ready` and `Status` both ask here, and the operator's tools and alerts read
 `Status`. Load is no obstacle, since it turns away only some questions.
@@ -6,7 +6,8 @@
 Some obstacles show in the hub's state. The rest show only when a question fails: linked nodes are
 late or failing, or the hub itself raises. But a caller's question may be at fault. So any failure
 makes the hub *rehearse*: it asks questions shaped like stored cases, by the path that callers'
-take. It is unready while the last of those failed, or two of the last ten.
+take. It is unready while the last of those failed, or two of the last ten. A rehearsal stops short
+of the audit record, so from there on it goes by callers' questions.
 """
 
 import asyncio
@@ -29,11 +30,12 @@ from concordance.hub.nodes.links import Link, NodeLinks
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import to_next_tick_s
-from concordance.wire.api import AskRequest, Problem
+from concordance.wire.api import DEFAULT_SERVICE, AskRequest, Problem
 
 _EVERY_S, _LONGEST_REST_S = 0.25, 4.0
 _IDLE_S = 2.0  # with no caller's question for this long, none will settle a doubt about one node
 _JUDGED = 10  # rehearsals. So many follow a failure, as nodes may be late only part of the time.
+_UNRECORDED_S = 60.0  # a balancer sends an unready hub no question that could clear it
 _CAUSES = {
     "too_many_missing": "too many nodes are missing, late or failing",
     "internal_error": "questions fail inside this hub; its log says why",
@@ -57,9 +59,11 @@ class Readiness:
         audit: Audit | None,
         links: NodeLinks,
         answerer: Answerer,
+        service: str = DEFAULT_SERVICE,
     ) -> None:
         self._currency, self._epochs, self._audit = currency, epochs, audit
-        self._links, self._answerer = links, answerer
+        self._links, self._answerer, self._service = links, answerer, service
+        self._unrecorded, self._unrecorded_s = 0, 0.0  # questions in a row, and the last one's time
         # How the latest rehearsals in this epoch failed, with None for each that was answered.
         self._rehearsals = deque[Problem | None](maxlen=_JUDGED)
         self._epoch_rehearsed = 0
@@ -79,6 +83,8 @@ class Readiness:
         if failures := self._failures():
             code = failures[-1].code
             raise HubRefusal(code, _CAUSES[code])
+        if self._unrecorded >= IN_A_ROW and time.monotonic() < self._unrecorded_s + _UNRECORDED_S:
+            raise HubRefusal("internal_error", _CAUSES["internal_error"])
         if not proves_current(sum(link.confirmed for link in links), panel.budget):
             shown = self._links.pins.latest(link.channel.peer.name for link in links)
             if not self._links.pins.stand_in(shown, panel.size, panel.budget):
@@ -87,6 +93,11 @@ class Readiness:
     def note_failure(self) -> None:
         """A question has failed, though nothing in the hub's state foretold that."""
         self._owed = _JUDGED
+
+    def note_end(self, *, has_failed: bool) -> None:
+        """Of a question that got as far as the audit record, after its last step."""
+        self._unrecorded = self._unrecorded + 1 if has_failed else 0
+        self._unrecorded_s = time.monotonic()
 
     def failure_of(self, link: Link, epoch: int) -> tuple[int, str] | None:
         """If a linked node counts as missing: how many questions it has just failed, and why."""
@@ -103,10 +114,10 @@ class Readiness:
         refusals = 0
         while True:
             await asyncio.sleep(to_next_tick_s(_EVERY_S))
-            if not (epoch := self._epochs.answering()) or self._links.pins.is_behind:
+            if not (epoch := self._answering()) or self._links.pins.is_behind:
                 continue
-            if refusals != failing.refusals:
-                refusals, self._owed = failing.refusals, _JUDGED
+            if refusals != failing.refusals[self._service]:
+                refusals, self._owed = failing.refusals[self._service], _JUDGED
             present, now_s = self._links.present(epoch.panel), time.monotonic()
             is_idle = failing.last_s <= max(asked_s, now_s - _IDLE_S)
             has_suspects = is_idle and (
@@ -125,7 +136,7 @@ class Readiness:
         """Finds those that fail now. Replays can't, since a cache may answer them."""
         wanted_s, failing = time.monotonic(), self._answerer.failing
         async with self._trying:
-            if self._tried_s > wanted_s or not (epoch := self._epochs.answering()):
+            if self._tried_s > wanted_s or not (epoch := self._answering()):
                 return  # those who waited together share a try
             self._tried_s = time.monotonic()
             links = [each for each in self._links.present(epoch.panel).values() if each.runs_plugin]
@@ -166,11 +177,16 @@ class Readiness:
         failures = [each for each in self._rehearsals if each]
         return failures if failures and (self._rehearsals[-1] or failures[1:]) else []
 
+    def _answering(self) -> PreparedEpoch | None:
+        return self._epochs.answering(0, self._service)
+
     def _epoch(self) -> PreparedEpoch:
         epochs = self._epochs
-        if epoch := epochs.answering():
+        if epoch := self._answering():
             return epoch
-        if (epoch := epochs.current()) and (objection := epochs.objection_to(epoch)):
+        if (epoch := epochs.current(0, self._service)) and (
+            objection := epochs.objection_to(epoch)
+        ):
             raise HubRefusal("epoch_not_ready", objection)
         cause = "it is loading one" if epochs.newest_known else "no epoch exists yet"
         raise HubRefusal("epoch_not_ready", f"this hub serves no epoch ({epochs.problem or cause})")

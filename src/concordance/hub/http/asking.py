@@ -1,5 +1,6 @@
 """The endpoints that any token may use, and the health checks."""
 
+import asyncio
 import time
 
 from msgspec.structs import replace
@@ -62,6 +63,21 @@ class Asking:
         ticket = self._ticket(id, caller, service)
         question = Question(asked, asker_of(caller, asked.on_behalf_of), caller.sha256, service)
         question.is_small = is_short and request.head.length is not None
+        try:
+            response = await self._answer(question, caller, ticket, started_s)
+        except HubRefusal:
+            raise
+        except Exception:
+            if question.answer_id:
+                self._hub.services[service].readiness.note_end(has_failed=True)
+            raise
+        self._hub.services[service].readiness.note_end(has_failed=False)
+        return response
+
+    async def _answer(
+        self, question: Question, caller: TokenEntry, ticket: str | None, started_s: float
+    ) -> Response:
+        answerer, service = self._hub.answerer, question.service
         try:
             answer = await answerer.answer_in_json(question)
         except NotProven as refusal:
@@ -144,7 +160,8 @@ class Asking:
         """POST /v1/stops: keeps places for these nodes, and gives the status after a fresh look."""
         hub, asked = self._hub, await read_body(request, StopRequest)
         if asked.nodes:
-            await hub.readiness.try_plug_ins()
+            services = (hub.services[name] for name in hub.services.names)
+            await asyncio.gather(*(each.readiness.try_plug_ins() for each in services))
         hub.links.stops.claim(f"{caller.name} {asked.id}", asked.nodes, time.monotonic())
         await hub.links.stops.written()
         return await self.status(request, caller)

@@ -53,7 +53,6 @@ class Parts:
     catching_up: CatchingUp
     answerer: Answerer
     helpers: Helpers
-    readiness: Readiness
     spot_checks: SpotChecks | None
     shown: ShownCases
     services: Services
@@ -64,3 +63,8 @@ class Parts:
         if self.audit is None:
             raise HubRefusal("not_found", "this hub keeps no audit record; configure [audit]")
         return self.audit
+
+    @property
+    def readiness(self) -> Readiness:
+        """The first service's, so that trouble in another takes no hub from a load balancer."""
+        return self.services[self.services.names[0]].readiness

@@ -201,8 +201,8 @@ class Routes:
             except HubRefusal as refusal:
                 return as_problem(refusal, _challenge(refusal, head))
         self._metrics.refusals["internal_error"] += 1
-        if _service_asked(head):
-            self._hub.readiness.note_failure()
+        if (service := _service_asked(head)) and service in self._hub.services.names:
+            self._hub.services[service].readiness.note_failure()
         return as_problem(HubRefusal("internal_error", "the hub failed; its log says why"))
 
     def _also_by_service(

@@ -47,7 +47,7 @@ def status_of(hub: Parts, service: str = "") -> Status:
         replicas=[_replica(hub, entry.name) for entry in hub.addresses.consortium.hubs],
         nodes=nodes,
         alerts=[],
-        refusing=hub.readiness.obstacle(),
+        refusing=_refusing(hub, service),
         disk_free_bytes=_free_bytes(hub),
         disk_days_left=hub.audit.forecast.days_left if hub.audit else None,
         live_coverage=own.live_watch.coverage(epoch)[0] if epoch else None,
@@ -84,6 +84,15 @@ def status_of(hub: Parts, service: str = "") -> Status:
     raised += alerts_of(hub, status).items()
     status.alerts = [f"{kind}: {detail}" for kind, detail in raised if detail]
     return status
+
+
+def _refusing(hub: Parts, service: str) -> str | None:
+    """The first obstacle of that service, or of any."""
+    names = hub.services.names
+    for name in [service] if service in names else names:
+        if obstacle := hub.services[name].readiness.obstacle():
+            return obstacle if name in (service, names[0]) else f"in the service {name}, {obstacle}"
+    return None
 
 
 def alerts_in(hub: Parts, name: str) -> dict[str, str | None]:
@@ -238,9 +247,9 @@ def _node(hub: Parts, epoch: PreparedEpoch | None, name: str, next_member: bool)
         stopping=hub.links.stops.is_stopping(name, time.monotonic()),
     )
     if link and epoch and not node.missing:
-        node.failed_in_a_row, node.missing = hub.readiness.failure_of(
-            link, epoch.record.number
-        ) or (0, None)
+        readiness = hub.services[epoch.record.service].readiness
+        failure = readiness.failure_of(link, epoch.record.number)
+        node.failed_in_a_row, node.missing = failure or (0, None)
     if link is not None:
         node.confirmed, node.pinned = link.confirmed, link.pinned
         node.new_snapshot = bool(fingerprint) and link.newest not in ("", fingerprint)

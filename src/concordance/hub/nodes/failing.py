@@ -4,6 +4,7 @@ Its heartbeats say nothing of the model server behind its plug-in, so only quest
 Only readiness and status read it. The node is still asked, and its first valid reply clears it.
 """
 
+from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -30,7 +31,8 @@ class Failing:
         self._links = links
         self._runs = WeakKeyDictionary[Link, _Run]()
         self._suspects: set[str] = set()  # the nodes that may have one, as that is slow to look up
-        self.refusals = 0  # of questions that enough nodes were asked, and had room for
+        # By service, of questions that enough nodes were asked, and had room for.
+        self.refusals = Counter[str]()
         self.last_s = 0.0  # when a question last closed
 
     def is_undecided(self, link: Link) -> bool:
@@ -43,7 +45,8 @@ class Failing:
         if not outcome.answerable:
             unasked = count(NodeState.AWAY) + count(NodeState.QUARANTINED)
             failed = count(NodeState.PENDING) + count(NodeState.FAILED) + count(NodeState.LOST)
-            self.refusals += unasked <= outcome.panel.may_lack < unasked + failed
+            panel = outcome.panel
+            self.refusals[panel.service] += unasked <= panel.may_lack < unasked + failed
         if not self._runs and None not in outcome.replies:
             return
         panel, suspects = outcome.panel, self._suspects
