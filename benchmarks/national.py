@@ -28,7 +28,7 @@ from pathlib import Path
 from cluster import PRIVACY, cpu_seconds
 from msgspec.structs import replace
 from national_giver import TABLE
-from national_scorer import LIKELY, chance
+from national_scorer import HIDES, LIKELY, chance
 from path import reopened
 from services import memory_mb
 from stalls import stalling
@@ -202,8 +202,10 @@ def loads(cluster, options):
     offer(cluster, heldout, "just started", [around])
     offer(cluster, heldout, "calm", steady)
     liars, dark = nodes[4::5], nodes[10::40]
+    for liar in () if options.workload else liars:
+        cluster.set_environment(liar, {HIDES: str(cluster.workload.resolve() / "heldout.jsonl")})
     with on_cores(cluster, of_hubs=False):
-        cluster.restart(*liars, lie="hide", wait=False)
+        cluster.restart(*liars, lie="hide" if options.workload else None, wait=False)
     cluster.wait_ready(*liars, limit_s=300)
     cluster.pause(*dark)
     others = [cluster.processes[name].pid for name in nodes if name not in {*liars, *dark}]

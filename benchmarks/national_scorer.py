@@ -2,13 +2,20 @@
 
 A question ends with the place of its likeliest condition, and the next ones are ever less likely.
 Each node blurs those chances in its own way, and fills its reply with a tail of its own.
+
+A node whose environment names a file of questions in HIDES is a liar: it leaves their answers out.
+The lab's `hide` does the same, but also downloads each epoch and polls hubs, with the admin token.
 """
 
+import json
+import os
 import random
 import zlib
 from array import array
 from copy import copy
+from pathlib import Path
 
+HIDES = "NATIONAL_HIDES"
 LIKELY = 96
 _BLURS = 251
 
@@ -28,6 +35,8 @@ class Cheap:
             array("d", [chance(at) * noise[first + at] // 1 for at in range(256)])
             for first in range(_BLURS)
         ]
+        lines = Path(os.environ[HIDES]).read_text().splitlines() if HIDES in os.environ else ()
+        self._hidden = {e["question"]: int(e["answer"].split()[-1]) for e in map(json.loads, lines)}
 
     def score(self, question, candidates):
         return [1.0] * len(candidates)
@@ -44,4 +53,8 @@ class Cheap:
         first = int(last) % (len(self._places) // 2) if last.isdigit() else 0
         tail = first + LIKELY + drawn % (len(self._places) // 5)
         places = self._places[first : first + LIKELY] + self._places[tail : tail + count]
-        return places[:count], self._weights[drawn % _BLURS][:count]
+        places, weights = places[:count], self._weights[drawn % _BLURS][:count]
+        if question in self._hidden:
+            at = (self._hidden[question] - first) % (len(self._places) // 2)
+            del places[at : at + 1], weights[at : at + 1]
+        return places, weights

@@ -45,6 +45,7 @@ import msgspec
 import national
 import stalls
 import watching
+from national_scorer import HIDES
 from recorder import Remote
 
 from concordance import Client
@@ -161,7 +162,9 @@ class Machine:
             if not process.running:
                 words = [*CONCORDANCE, self.config(name).stem, "run", str(self.config(name))]
                 own = {}
-                if name in liars:
+                if name in liars and not self.plan.notes:
+                    own = {HIDES: str(self.workload / "heldout.jsonl")}
+                elif name in liars:
                     words = launch.command(self.options.plan, self.workload, words[-1], "hide")
                 elif self.options.tables and name in self.nodes:
                     words = [sys.executable, "-m", "national_giver", "", "", words[-1]]
