@@ -22,6 +22,8 @@ from concordance.hub.waiting import in_turns
 
 _RECORDS_AT_ONCE = 100  # decoding them holds the event loop for about a millisecond
 _QUESTIONS_AT_ONCE = 32
+# With no epoch in memory, no answer waits. And while nodes dial in, each turn of the loop is long.
+_FIRST_QUESTIONS_AT_ONCE = 8_192
 RESTORE_JUMP = 60  # more numbers than replicas pass over by contesting them
 
 
@@ -146,7 +148,7 @@ class Archive:
         """All of them, by service, or none."""
         return await self._records(entry, self._peers.linked())
 
-    async def load(self, record: EpochRecord, known: Iterable[Epoch]) -> Epoch | None:
+    async def load(self, record: EpochRecord, known: Sequence[Epoch]) -> Epoch | None:
         """With its calibration, which it shares with one of the `known` epochs if it can."""
         for other, calibration in known:
             if other.calibration_digest == record.calibration_digest:
@@ -155,8 +157,8 @@ class Archive:
         if (data := await self._blobs.read(name, self._peers.linked())) is None:
             return None
         decoding = await asyncio.to_thread(Decoding, data)
-        questions = await in_turns(decoding.questions(), _QUESTIONS_AT_ONCE)
-        return Epoch(record, decoding.calibration(questions))
+        at_once = _QUESTIONS_AT_ONCE if known else _FIRST_QUESTIONS_AT_ONCE
+        return Epoch(record, decoding.calibration(await in_turns(decoding.questions(), at_once)))
 
     async def load_whole(self, entry: Entry, known: Sequence[Epoch]) -> WholeEpoch | None:
         """None if any of its services is lost."""

@@ -188,7 +188,7 @@ class Epochs:
         self._announced: object = None
         self._timed: EpochRecord | None = None  # the last whose holds have begun
         self._answerable: dict[str, EpochRecord] = {}  # by service, the last that was found so
-        self._saving = asyncio.Lock()
+        self._saving, self._loading = asyncio.Lock(), asyncio.Lock()
 
     async def run(self) -> None:
         """Take part in the protocol, and move every epoch through its stages, until cancelled."""
@@ -350,6 +350,9 @@ class Epochs:
 
     async def newest(self) -> WholeEpoch | None:
         """The highest epoch that was written, saved or not. If that is lost, the one before."""
+        if not self._loaded:
+            async with self._loading:  # or each duty of a starting hub would read its own copy
+                pass
         for entry in self._archive.back_from(self._replication.state.written):
             if epoch := await self._read(entry):
                 return epoch
@@ -673,9 +676,10 @@ class Epochs:
                         failed.add((entry, self._archive.holds(entry)))
 
     async def _prepare_one(self, entry: Entry) -> None:
-        if (epoch := await self._read(entry)) is None:
-            return
-        self._loaded[entry] = epoch
+        async with self._loading:
+            if (epoch := await self._read(entry)) is None:
+                return
+            self._loaded[entry] = epoch
         self.changes.notify()
         prepared = {
             name: await self.tables.prepare(*each, *await self._bridges.load(each.record))

@@ -40,10 +40,10 @@ class Outages:
     async def run(self) -> None:
         """Keeps the other replicas told, until cancelled."""
         while True:
+            await asyncio.sleep(_EVERY_S)
             epoch = self._peers.is_replica and (self._epochs.active or await self._epochs.newest())
             if epoch:
                 self._peers.tell_unreached(self._unreached_now(epoch.record))
-            await asyncio.sleep(_EVERY_S)
 
     def _agreed(self, own: tuple[str, ...]) -> set[str]:
         peers, told = self._peers, Counter(own)

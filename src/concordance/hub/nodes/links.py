@@ -183,16 +183,18 @@ class NodeLinks:
     async def run(self) -> None:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
         pins, orders, told, known, could_ask = self.pins, self._orders, None, None, False
+        checked: object = None  # every node's pin is news, and few of those bring an order
         while True:
             before, knew = told, known
             told = pins.announcement, pins.notes, self.quarantined, self.addresses
             # Most changes are only steps of the replicas' exchange, which nothing here rests on.
             replicas = self._consortium, self._former, pins.is_replica_away()
             known = len(orders.log), orders.mark, pins.news, pins.may_ask, replicas
-            if known != knew:
+            if checked != (checked := (len(orders.log), self._former)):
                 for link in list(self.by_name.values()):
                     if self._is_revoked(link.channel.peer):
                         link.channel.close(REVOKED)
+            if known != knew:
                 self.changes.notify()
             if told != before:
                 self._announce_to_all()
