@@ -9,8 +9,11 @@ from types import SimpleNamespace
 from typing import get_args
 
 import pytest
+from msgspec.structs import replace
 
+from concordance.epoch import shapes
 from concordance.hub.nodes.drift import DriftCheck
+from concordance.reading.questions import READER
 from concordance.wire import messages as m
 from concordance.wire import turns
 from concordance.wire.channel import DEAD_TICKS, QUIET_TICKS
@@ -209,9 +212,9 @@ def test_p2_a_plug_in_that_keeps_restarting_gets_only_a_share_of_the_hub(tmp_pat
         bench.links.meters.has_honest = lambda names: False
         replays, ask = DriftCheck(bench.links, bench.fanout), bench.fanout.ask
 
-        def billed(*question):
+        def billed(*question, **terms):
             clock.spent_s += 0.0001
-            return ask(*question)
+            return ask(*question, **terms)
 
         bench.fanout.ask, running = billed, asyncio.create_task(replays.run())
         await replays.include(*make_epoch(1, "first", questions=200))
@@ -221,4 +224,32 @@ def test_p2_a_plug_in_that_keeps_restarting_gets_only_a_share_of_the_hub(tmp_pat
         running.cancel()
         assert 0.06 <= clock.spent_s <= 0.02 + SHARE * (time.monotonic() - began_s)
 
+    asyncio.run(main())
+
+
+def test_each_case_is_read_once_for_all_restarted_plug_ins_and_none_pays_for_that(
+    tmp_path, clock, monkeypatch
+):
+    read, texts = shapes.read_question, []
+
+    def billed(text, reader):
+        clock.spent_s += 1
+        texts.append(text)
+        return read(text, reader)
+
+    async def main():
+        bench, (record, calibration) = make_bench(tmp_path), make_epoch(1, "read", questions=200)
+        members = tuple(replace(each, reader=READER) for each in record.members)
+        replays = DriftCheck(bench.links, bench.fanout)
+        running = asyncio.create_task(replays.run())
+        await replays.include(replace(record, members=members), calibration)
+        for _ in range(3):
+            node = bench.connect("a", faithful)
+            await until(lambda: [*bench.links.by_name["a"].verdicts.values()] == [None])
+            assert len({*node.asked}) == 200
+        running.cancel()
+        assert len(texts) == len({*texts}) == 200
+        assert not bench.links.meters["a"].errands.is_spent
+
+    monkeypatch.setattr(shapes, "read_question", billed)
     asyncio.run(main())

@@ -25,17 +25,19 @@ import msgspec
 from msgspec.structs import replace
 
 from concordance.epoch.record import Calibration, EpochRecord, ScoredQuestion
+from concordance.epoch.shapes import reading_of
 from concordance.hub.faults import contained
 from concordance.hub.ledger.removed_cases import names_of
 from concordance.hub.nodes.catches import Caught, Rows, bears_on, merged, name_of_case, names_a_row
 from concordance.hub.nodes.fanout import Fanout
 from concordance.hub.nodes.links import SILENT, UNCHECKED, Link, NodeLinks
 from concordance.hub.nodes.noise import WINDOW
-from concordance.hub.nodes.outcome import Panel
+from concordance.hub.nodes.outcome import Outcome, Panel
 from concordance.hub.nodes.passes import NOBODY, Passed, newest, rows_of
 from concordance.hub.nodes.replays import PROBES, Replayed, Sweep, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.reading.identifiers import identifiers_in
+from concordance.reading.questions import Read
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import AboutReplays, Catch, Catches, Pass, Passes, Swept
 
@@ -88,6 +90,20 @@ class _Subject(Replayed):
         self.due_s: dict[Link, float] = {}
         self.has_identifiers = cache(lambda case: identifiers_in(case.question, case.candidates))
         self.repeated = WeakKeyDictionary[Link, int]()  # probes
+        self.readings: dict[str, Read] = {}  # by text, once for all the members
+
+    def reading_of(self, case: ScoredQuestion) -> Read:
+        """With only what nodes are sent."""
+        if (text := case.asked.as_read) not in self.readings:
+            self.readings[text] = Read((), (), reading_of(text, self.record.reader).packing)
+        return self.readings[text]
+
+    async def read_ahead(self, cases: Iterable[ScoredQuestion]) -> None:
+        """Reading is most of a replay's cost. No member can cause it twice, so none need pay."""
+        for case in cases:
+            if case.asked.as_read not in self.readings:
+                self.reading_of(case)
+                await asyncio.sleep(0)
 
 
 class DriftCheck:
@@ -400,6 +416,9 @@ class DriftCheck:
         if standing.sweep.process != process:  # no other process can repeat cases for that one
             standing.sweep = Sweep()
         sweep = standing.sweep
+        unread = [e for e in sweep.left.values() if e.asked.as_read not in subject.readings]
+        if unread and subject.record.members[seat].reader:
+            await asyncio.create_task(subject.read_ahead(unread))  # and so off its account
         for _ in range(_MOST_ROUNDS + len(sweep.left)):
             await errands.turn()
             is_over = self._links.by_name.get(name) is not link or subject.key not in self._subjects
@@ -488,10 +507,12 @@ class DriftCheck:
             catalogue=subject.catalogue,
             readers={member.name: member.reader} if member.reader else {},
         )
-        outcomes = await asyncio.gather(
-            *(self._fanout.ask(panel, p.asked.as_read, list(p.asked.candidates)) for p in probes)
-        )
-        return [outcome.replies[0] for outcome in outcomes]
+
+        def ask(probe: ScoredQuestion) -> asyncio.Future[Outcome]:
+            asked, read = probe.asked, subject.reading_of(probe) if member.reader else None
+            return self._fanout.ask(panel, asked.as_read, list(asked.candidates), read=read)
+
+        return [(await each).replies[0] for each in [*map(ask, probes)]]
 
     def _probes(self, subject: _Subject, seat: int) -> list[ScoredQuestion]:
         """The cases that the node owes, or else a few of each kind that it answered."""
