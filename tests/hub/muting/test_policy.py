@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from concordance.hub.muting.evidence import BATCH, REVIEWS_REMEMBERED, Sampler
 from concordance.hub.muting.policy import BACK_AFTER_S, DOWN_AFTER_S, TABLE_EVERY_S, TABLES_AT_ONCE
+from concordance.hub.muting.proposal import CLEAR_SAVING
 from concordance.hub.muting.terms import FIRST_TERM_S, Mutes
 from concordance.lab.liars.band import Band
 from concordance.lab.liars.flooding import Flood
@@ -337,3 +338,20 @@ def test_z4_a_hospital_that_knows_little_is_not_muted_beside_liars(oddity, flood
         stage.review(band=stage.band("flood", LIARS[:flooding]))
         assert set(stage.muted) <= set(LIAR_NAMES[:flooding])
     assert stage.muted or flooding == 1
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("count", range(1, BUDGET + 1))
+def test_nodes_that_are_down_cost_a_table_only_if_muting_them_may_pay(count, is_large):
+    stage, down = Stage(large=is_large), frozenset(HONEST[:count])
+    reviews = (stage.policy.review(stage.record, [], at_s, down) for at_s in (0, DOWN_AFTER_S))
+    proposed = [*reviews][-1]
+    wanted = stage.policy._last
+    assert stage.consortium.muted_in(wanted.draft) == down
+    rules = stage.rule(stage.record), stage.rule(wanted.draft)
+    sizes = ([max(len(rule.decide(*e)), 1) for e in wanted.questions] for rule in rules)
+    saving, error = wanted.weighing.saving(*map(np.array, sizes))
+    if saving - 3 * error > CLEAR_SAVING:
+        assert proposed
+    elif saving - 3 * error < 0:
+        assert not proposed

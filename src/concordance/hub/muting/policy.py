@@ -30,7 +30,7 @@ from concordance.hub.muting.evidence import (
 from concordance.hub.muting.proposal import Proposal
 from concordance.hub.muting.stalling import Holdups
 from concordance.hub.muting.terms import FIRST_TERM_S, Cause, Mutes, has_served
-from concordance.merge.votes import votes
+from concordance.merge.votes import Votes, votes
 from concordance.wire.bucket import Bucket
 
 REVIEW_EVERY_S = 1.0
@@ -59,6 +59,7 @@ class Basis(NamedTuple):
     topics: Topics
     labelled: list[Question]  # a few, with no node missing
     breadth: Floats  # each node's votes for their near misses, where the median node has 1
+    answers: Votes  # each node's, for the main cohort's right answers
 
     @staticmethod
     def of(record: EpochRecord, calibration: Calibration) -> "Basis":
@@ -75,7 +76,7 @@ class Basis(NamedTuple):
         candidates = (votes(each.levels, record.ramp, record.steps) for each in blocks)
         near = NearCutoff(answers, candidates, record.rank, NEAR_MISSES).lifted
         questions = questions_for_table(record, calibration)
-        return Basis(questions, topics, complete, near / np.median(near))
+        return Basis(questions, topics, complete, near / np.median(near), answers)
 
 
 class Policy:
@@ -115,10 +116,13 @@ class Policy:
             self._waiting = max(floods, key=lambda each: each.harm, default=None)
             return None
         self._last, self._waiting = self._waiting or found, None
+        if self._last and not self._last.looks_worthwhile(record, self._basis.answers):
+            self.withdraw(False, now_s)
+            return None
         return self._last
 
     def withdraw(self, took_table: bool, now_s: float) -> None:
-        """The real rule refused the last proposal. Only time or more evidence renews it."""
+        """The last proposal would not pay. Only time or more evidence renews it."""
         self._refused = {n: e for n, e in self._refused.items() if now_s - e[0] < FIRST_TERM_S}
         if last := self._last:
             self._refused[self._key(last)] = now_s, last.harm, len(last.questions)
