@@ -3,16 +3,20 @@
     python benchmarks/wait.py SCORES [NODES]
 
 SCORES is a folder that `concordance node score` recorded, as in ramps.py. The batches, timers and
-rule are the real ones, at 100 questions a second. Each line sets them against a hub that waits for
-every node until the deadline. With NODES, the hospitals are repeated to make so many, and only
-the last two run. The waits leave out the gap between sends.
+rule are the real ones. Each line sets them against a hub that waits for every node until the
+deadline. With NODES, the hospitals are repeated to make so many, and only the networks with regions
+run. The waits leave out the gap between sends.
 
-    stalls   1 to 3 nodes are paused at every moment, as in stalls.py
+    stalls   1 to 3 nodes are paused at every moment, as in stalls.py. With regions, 5% are.
     far      ten nodes each are 5, 20, 45 and 80 ms away, and 0.5% of packets are lost each way.
-             A loss holds up its link for 1.25 round trips after the next packet.
+             A loss holds up its link for 1.25 round trips after the next packet, and one in ten
+             for 200 ms more.
+    regions  as `far`, with thirds that are 10, 35 and 65 ms away
+    busy     a send takes 50 µs for each node, and the nodes share 15 machines. Two are crowded,
+             and stand still for two thirds of the time, in stops of typically 25 ms.
     late     a tenth of the nodes always take 85% of the deadline
-    regions  as `far`, with thirds that are 10, 35 and 65 ms away. A twentieth are paused.
-    busy     as `regions`, and each reply waits up to 20 ms for a busy hub or node
+    flood    a fifth of the nodes vote for all that they can name
+    drag     they also reply at any time up to the deadline's quarter
 """
 
 import heapq
@@ -30,41 +34,56 @@ from concordance.hub.epochs.prepared import PreparedEpoch
 from concordance.hub.nodes.batch import Batch, Moment, Responded
 from concordance.hub.nodes.outcome import NodeState
 from concordance.hub.nodes.reply_timers import ReplyTimers
+from concordance.lab.liars.band import Band
 from concordance.lab.simulation import SimulatedConsortium
 from concordance.merge.limits import default_budget
 from concordance.wire.messages import Replies
 
-QUESTIONS, GAP_S, LOSS = 4_000, 0.01, 0.005
-WARM_UP = 1_000  # questions whose waits are left out, while the timers learn
+QUESTIONS, GAP_S, LOSS = 3_000, 0.015, 0.005
+WARM_UP = 600  # questions that are left out, while the timers learn
 ROUND_TRIPS_S = {"far": (0.005, 0.02, 0.045, 0.08), "regions": (0.01, 0.035, 0.065)}
-ROUND_TRIPS_S["busy"] = ROUND_TRIPS_S["regions"]
-NATIONAL = "regions", "busy"
-NETWORKS = "stalls", "far", "far stalls", "late", "late stalls"
+MACHINES, CROWDED = 15, 2
+NETWORKS = "stalls", "busy stalls", "far", "far stalls", "far stalls flood", "late stalls"
+NATIONAL = "regions", "regions stalls", "regions busy stalls", "regions busy stalls flood"
+NATIONAL += ("regions stalls flood drag",)
 
 
-def arrivals_s(network, nodes):
+def hold(came_s, from_s, until_s):
+    came_s[(from_s <= came_s) & (came_s < until_s)] = until_s
+
+
+def arrivals_s(network, nodes, seed=0):
     """When each node's reply to each question comes."""
-    dice, sent_s = np.random.default_rng(0), np.arange(QUESTIONS)[:, None] * GAP_S
-    came_s = sent_s + dice.lognormal(math.log(0.002), 0.3, (QUESTIONS, nodes))
-    lanes = nodes // 10 if network in NATIONAL else LANES * ("stalls" in network)
+    dice, sent_s = np.random.default_rng(seed), np.arange(QUESTIONS)[:, None] * GAP_S
+    came_s, kinds = (
+        sent_s + dice.lognormal(math.log(0.002), 0.3, (QUESTIONS, nodes)),
+        network.split(),
+    )
+    lanes = (nodes // 10 if "regions" in kinds else LANES) * ("stalls" in kinds)
     for lane in range(lanes):
-        draw, until_s = random.Random(lane), 0.0
+        draw, until_s = random.Random(seed * lanes + lane), 0.0
         while (from_s := until_s) < QUESTIONS * GAP_S:
             until_s += math.exp(draw.uniform(*map(math.log, STALL_S)))
             if not lane or draw.random() < 0.5:
-                own_s = came_s[:, draw.randrange(lane, nodes, lanes)]
-                own_s[(from_s <= own_s) & (own_s < until_s)] = until_s
-    if away_s := ROUND_TRIPS_S.get(network.split()[0]):
-        trips_s, is_lost = np.resize(away_s, nodes), dice.random(came_s.shape) < 2 * LOSS
-        came_s += trips_s + is_lost * (GAP_S + 1.25 * trips_s)
-    if network == "busy":
-        came_s += dice.uniform(0, 0.02, came_s.shape)
-    if "late" in network:
+                hold(came_s[:, draw.randrange(lane, nodes, lanes)], from_s, until_s)
+    for machine in range(MACHINES * ("busy" in kinds)):
+        own_s, until_s = came_s[:, machine::MACHINES], 0.0
+        own_s += dice.uniform(0, 0.00005 * nodes, own_s.shape)
+        running_s, still_s = (0.02, 0.025) if machine < CROWDED else (0.2, 0.005)
+        while (from_s := until_s + dice.exponential(running_s)) < QUESTIONS * GAP_S:
+            hold(own_s, from_s, until_s := from_s + dice.lognormal(math.log(still_s), 1))
+    if away_s := ROUND_TRIPS_S.get(kinds[0]):
+        trips_s, lot = np.resize(away_s, nodes), dice.random(came_s.shape) / (2 * LOSS)
+        came_s += trips_s + (lot < 1) * (GAP_S + 1.25 * trips_s) + (lot < 0.1) * 0.2
+    if "late" in kinds:
         came_s[:, : nodes // 10] += 0.34
+    if "drag" in kinds:
+        came_s[:, 4::5] = sent_s + dice.uniform(0, 0.1, came_s[:, 4::5].shape)
     return np.maximum.accumulate(came_s)
 
 
 def settled(panel, asked, came_s):
+    """Each question's outcome, by its number."""
     timers, batches, wakes_s = ReplyTimers(), {}, {}
     events = [(number * GAP_S, number, -2) for number in range(QUESTIONS)]
     events += [(float(at_s), *place) for place, at_s in np.ndenumerate(came_s)]
@@ -73,7 +92,7 @@ def settled(panel, asked, came_s):
         now_s, number, seat = heapq.heappop(events)
         replies, choices = asked[number]
         if seat == -2:
-            batch = Batch(panel, {1: choices}, [NodeState.PENDING] * len(replies), timers)
+            batch = Batch(panel, {number: choices}, [NodeState.PENDING] * len(replies), timers)
             batches[number] = batch
             batch.handle(Moment.DUE, now_s)
             event = Moment.SENT
@@ -82,41 +101,59 @@ def settled(panel, asked, came_s):
         elif seat == -1:
             event = Moment.WOKE
         else:
-            event = Responded(panel.names[seat], Replies(1, True, [replies[seat]]))
+            event = Responded(panel.names[seat], Replies(number, True, [replies[seat]]))
         step = batches[number].handle(event, now_s)
-        yield from (outcome for _, outcome in step.settled)
+        yield from step.settled
         if step.wake_at_s:
             wakes_s[number] = step.wake_at_s
             heapq.heappush(events, (step.wake_at_s, number, -1))
 
 
-def main():
-    labelled, heldout = tables = tables_in(Path(sys.argv[1]))
-    if sys.argv[2:]:
-        seats = np.arange(int(sys.argv[2])) % labelled.nodes
-        labelled, heldout = (replace(each, levels=each.levels[:, seats]) for each in tables)
+def line(panel, rule, asked, came_s):
+    outcomes = [each for number, each in settled(panel, asked, came_s) if number >= WARM_UP]
+    waits_ms = 1000 * (came_s - np.arange(QUESTIONS)[:, None] * GAP_S)[WARM_UP:]
+    patient = [
+        len(rule.decide([e if ok else None for e, ok in zip(sent, row, strict=True)], choices))
+        for (sent, choices), row in zip(asked[WARM_UP:], waits_ms <= panel.deadline_ms, strict=True)
+    ]
+    size = np.mean([len(rule.decide(each.counted, each.candidates)) for each in outcomes])
+    p50, p99 = np.percentile([each.answer_ms for each in outcomes], [50, 99])
+    missing = np.mean([each.counted.count(None) for each in outcomes])
+    return (
+        f"p50 {p50:.0f} p99 {p99:.0f} ms, {missing:.1f} missing, size {size:.2f}, "
+        f"which is {size / np.mean(patient) - 1:+.1%} on waiting for all"
+    )
+
+
+def prepared(folder, nodes=None):
+    """An epoch, and the replies to each question: the honest ones, and those with a flood."""
+    labelled, heldout = tables_in(folder)
+    heldout = heldout.take(np.arange(len(heldout))[:1_500])
+    if nodes:
+        seats, labelled = (
+            np.arange(nodes) % labelled.nodes,
+            labelled.take(range(len(labelled))[:3_000]),
+        )
+        labelled, heldout = (replace(e, levels=e.levels[:, seats]) for e in (labelled, heldout))
     hubs = SimulatedConsortium(labelled, default_budget(labelled.nodes))
+    band = Band("flood", range(4, labelled.nodes, 5), labelled)
+    band.see(hubs.first, hubs.calibration)
+    choices = [hubs.calibration.choices(each.asked) for each in heldout.as_records()]
+    both = [
+        [(heldout.replies_to(at, levels[at]), each) for at, each in enumerate(choices)]
+        for levels in (heldout.levels, band.reply(heldout, 0, 0).levels)
+    ]
+    return hubs, [(each * QUESTIONS)[:QUESTIONS] for each in both]
+
+
+def main():
+    hubs, asked = prepared(Path(sys.argv[1]), *map(int, sys.argv[2:]))
     rule = hubs.rule(frozenset())
-    records = heldout.take(np.arange(QUESTIONS) % len(heldout)).as_records()
-    asked = [(each.replies, hubs.calibration.choices(each.asked)) for each in records]
-    calm = np.mean([len(rule.decide(*each)) for each in asked])
-    print(f"calm size {calm:.1f}, bound {rule.size_bound}")
+    print(f"bound {rule.size_bound}")
     for network in NATIONAL if sys.argv[2:] else NETWORKS:
         panel = PreparedEpoch(hubs.first, hubs.calibration, rule).panel
-        panel.epoch, came_s = 1, arrivals_s(network, labelled.nodes)
-        waits_ms = 1000 * (came_s - np.arange(QUESTIONS)[:, None] * GAP_S)
-        patient = [
-            len(rule.decide([e if ok else None for e, ok in zip(sent, row, strict=True)], choices))
-            for (sent, choices), row in zip(asked, waits_ms <= panel.deadline_ms, strict=True)
-        ]
-        outcomes = list(settled(panel, asked, came_s))
-        size = np.mean([len(rule.decide(each.counted, each.candidates)) for each in outcomes])
-        p50, p99 = np.percentile([each.answer_ms for each in outcomes[WARM_UP:]], [50, 99])
-        patient_ms = np.median(waits_ms.max(axis=1).clip(0, panel.deadline_ms))
-        print(
-            f"{network}: p50 {p50:.0f} p99 {p99:.0f} ms, size {size:.1f}, which is "
-            f"{size / np.mean(patient) - 1:+.1%} on waiting for all (p50 {patient_ms:.0f} ms)"
-        )
+        panel.epoch, came_s = 1, arrivals_s(network, len(panel.names))
+        print(f"{network}:", line(panel, rule, asked["flood" in network], came_s), flush=True)
 
 
 if __name__ == "__main__":

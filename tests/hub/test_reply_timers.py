@@ -20,11 +20,15 @@ def in_ms(timers, seats):
 
 
 def test_each_link_has_its_own_timer_and_liars_lengthen_only_theirs_and_not_far():
-    assert in_ms(timers_after(*[0.39] * 10, 0.05, 0.001), (0, 10, 11)) == [83, 60, 11]
+    assert in_ms(timers_after(*[0.39] * 10, 0.05, 0.001), (0, 10, 11)) == [81, 60, 11]
 
 
 def test_a_consortium_that_is_far_apart_is_not_taken_for_stalled():
     assert set(in_ms(timers_after(0.2), range(40))) == {210}
+
+
+def test_among_far_nodes_too_a_liar_holds_answers_up_for_a_fifth_of_the_deadline_at_most():
+    assert in_ms(timers_after(0.25, 0.065), (0, 1)) == [145, 75]
 
 
 def test_a_stall_counts_once():

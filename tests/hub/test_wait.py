@@ -10,6 +10,7 @@ from concordance.hub.nodes.batch import AtWork, Batch, Dropped, Moment, Responde
 from concordance.hub.nodes.outcome import NodeState, Panel
 from concordance.hub.nodes.patience import Patience
 from concordance.hub.nodes.reply_timers import ReplyTimers
+from concordance.merge.limits import slack_of
 from concordance.wire.catalogue import Catalogue, Condition
 from concordance.wire.messages import Capacity, Decline, Replies
 
@@ -205,11 +206,55 @@ def test_with_no_useful_bound_a_late_node_is_passed_over_only_if_it_adds_little(
     assert forty(False, growing(0.03, math.inf), n0=Node(300, overdue=True)) == (300, [])
 
 
+def among(size, usual, odd, patience=None, votes_that_fill=None):
+    """When it settles, and how many it lacks. By default a reply is worth 1,680 / `size` ms."""
+    nodes = {f"n{at}": each for at, each in enumerate(odd + [usual] * (size - len(odd)))}
+    terms = {"slack": slack_of(size // 5), "votes_that_fill": votes_that_fill or size // 3}
+    panel = Panel(1, [*nodes], [""] * size, size // 5, DEADLINE, has_useful_bound=True, **terms)
+    panel.patience = patience
+    outcome, at = play(panel, nodes)
+    return at, outcome.counted.count(None)
+
+
 def test_on_far_links_a_reply_that_a_lost_packet_held_up_is_awaited_only_if_it_helps():
-    far = {f"n{number}": Node(81, usual=80) for number in range(1, 40)}
-    assert forty(True, growing(0.1, 0.8), n0=Node(102, usual=80), **far) == (102, [])
-    assert forty(True, growing(0.1, 0.8), n0=Node(NEVER, usual=80), **far) == (104, [0])
-    assert forty(True, growing(0.01, 0.8), n0=Node(102, usual=80), **far) == (90, [0])
+    far, held, gone = Node(81, usual=80), Node(92, usual=80), Node(NEVER, usual=80)
+    assert among(40, far, [held]) == (92, 0)
+    assert among(40, far, [gone]) == (94, 1)
+    assert among(40, far, [held], votes_that_fill=100) == (90, 1)
+
+
+@pytest.mark.parametrize(("slow", "settled"), [(1, (75, 1)), (5, (99, 5)), (15, (145, 15))])
+def test_jitter_is_allowed_for_only_as_long_as_the_likely_replies_are_worth(slow, settled):
+    crowded = Node(330, usual=65, jitter=40)
+    assert among(250, Node(66, usual=65), [crowded] * slow) == settled
+
+
+def test_the_wait_ends_sooner_once_most_of_the_late_replies_have_come():
+    crowded = [Node(90 if at else NEVER, usual=65, jitter=40) for at in range(15)]
+    at, missing = among(250, Node(66, usual=65), crowded)
+    assert at <= 100 and missing == 1
+
+
+def test_nodes_that_are_not_likely_to_reply_earn_no_wait():
+    usual, crowded = Node(66, usual=65), Node(330, usual=65, jitter=40)
+    stalled, too_slow = Node(NEVER, usual=65, overdue=True), Node(390, usual=390, overdue=True)
+    assert among(250, usual, [crowded, *[stalled] * 9, *[too_slow] * 9]) == (75, 19)
+
+
+@pytest.mark.parametrize(("each", "settled"), [(0, (75, 1)), (0.001, (75, 1)), (0.02, (110, 0))])
+def test_a_flood_makes_a_hub_wait_longer_and_no_reply_makes_it_wait_less(each, settled):
+    patience = growing(each, 0.8)
+    patience.measure([SUPPORT] * 250, 1, 50, 0)
+    crowded = Node(110, usual=65, jitter=40)
+    assert among(250, Node(66, usual=65), [crowded], patience) == settled
+
+
+def test_the_gain_is_measured_from_served_sets_and_seldom():
+    sizes = []
+    patience = Patience(lambda replies, _: sizes.append(1) or 20 + replies.count(None), 100)
+    for _ in range(3):
+        forty(patience=patience, n0=Node(NEVER))
+    assert (len(sizes), patience.gain) == (2, pytest.approx(1 / 21))
 
 
 def test_a_liar_that_poses_as_a_busy_plug_in_holds_up_few_answers():
@@ -238,19 +283,6 @@ def test_muting_is_told_that_a_failing_node_costs_much_and_one_passed_over_or_cu
     panel = Panel(1, names, [""] * 40, 8, DEADLINE, slack=3, has_useful_bound=True)
     outcome, _ = play(panel, dict.fromkeys(names, Node()) | dict(zip(names, odd, strict=False)))
     assert outcome.costs_ms()[:5] == pytest.approx([11, NEVER, math.nan, math.nan, 2], nan_ok=True)
-
-
-@pytest.mark.parametrize(
-    ("size", "slow", "settled_ms", "passed_over"),
-    [(250, 10, 11, 10), (250, 12, 31, 10), (40, 1, 30, 0)],
-)
-def test_only_a_negligible_few_of_many_nodes_get_no_allowance_for_their_jitter(
-    size, slow, settled_ms, passed_over
-):
-    nodes = {f"n{at}": Node(30 + at if at < slow else 2, jitter=9) for at in range(size)}
-    panel = Panel(1, [*nodes], [""] * size, size // 5, DEADLINE, slack=19, has_useful_bound=True)
-    outcome, at = play(panel, nodes)
-    assert (at, outcome.counted.count(None)) == (settled_ms, passed_over)
 
 
 def test_far_nodes_are_asked_first_and_a_slow_spell_makes_no_node_far():

@@ -16,8 +16,8 @@ It passes three points, each once, and often the last two together:
 
 To settle, it needs enough replies to answer at all, and asks relieved nodes too if those are slow
 to come. It then *passes over* the other unmuted nodes once each is late (`reply_timers.py`), if the
-size bound allows for so many, or if the set can do without them (`patience.py`). Among many
-nodes some are always slow, so once a negligible few are left, they get no allowance for jitter.
+size bound allows for so many, or if the set can do without them (`patience.py`). Jitter and lost
+packets are allowed for only as long as the replies that are likely to come are worth.
 
 **The hub's own delay** is no node's fault. Timers begin once every write has left, and learn from
 when replies came, however long the loop then took to see them. If a sending or a wake-up comes very
@@ -121,7 +121,6 @@ class _Run:
         self.is_released = self.is_settled = False
         self.usual_delay_s: float | None = None  # over each node's best time, once it is needed
         self.awaited = -1  # a seat that was not yet late, at the last look
-        self.few = 0  # with so many pending, the wait may be for a negligible few
         self.weighed: int | None = None  # how many were late when they were last worth a wait
 
     def cut(self, at: int) -> "_Run":
@@ -274,8 +273,7 @@ class Batch:
                 if timers.overdue or timers.stalled:
                     for name in (timers.overdue | timers.stalled).intersection(heard):
                         self._forgive(name, run, heard[name])
-            is_news = run.awaited not in pending or 0 <= run.few - len(pending) < len(heard)
-            may_settle = is_news and run.replied >= panel.quorum
+            may_settle = run.awaited not in pending and run.replied >= panel.quorum
             if may_settle or 0 <= run.replied - panel.nearly_all < len(heard) or not pending:
                 changed.append(run)
         return changed
@@ -382,28 +380,19 @@ class Batch:
         if not self._is_answerable(run):
             may_reply = len(run.pending) + run.states.count(NodeState.RELIEVED)
             return math.inf if may_reply and run.replied + may_reply >= panel.quorum else now_s
-        late, overdue = run.pending - self._muted, self._timers.overdue
-        fresh = [seat for seat in late if panel.names[seat] not in overdue]
+        late, timers = {seat: panel.names[seat] for seat in run.pending - self._muted}, self._timers
+        fresh = [seat for seat, name in late.items() if name not in timers.overdue]
         if fresh and self._woke_s < self.sent_s:  # no timer ends before the first wake-up
             run.awaited = max(fresh)
             return math.inf
-        run.few = panel.negligible and len(run.pending) - len(fresh) + panel.negligible
-        are_few = 0 < len(fresh) <= panel.negligible
-        times_s = ((self._late_at_s(panel.names[s], run, now_s, are_few), s) for s in late)
+        worth_s = panel.worth_s(timers.likely_replies(late.values(), self.sent_s, now_s))
+        times_s = ((self._late_at_s(name, run, now_s, worth_s), s) for s, name in late.items())
         at_s, last = max(times_s, default=(now_s, -1))
         run.awaited = last if at_s > now_s else -1
-        if at_s > now_s:
-            return at_s
-        if (at_s := self.sent_s + self._timers.resending_s) > now_s and self._would_gain(late, run):
-            return at_s
+        if at_s > now_s:  # each reply that comes meanwhile leaves less to wait for
+            look_s = max(now_s, self.sent_s + timers.usual_s) + least_allowance_s(panel.deadline_s)
+            return min(at_s, look_s) if now_s < self.sent_s + timers.most_s else at_s
         return now_s if self._can_do_without(late, run) else math.inf
-
-    def _would_gain(self, late: Collection[int], run: _Run) -> bool:
-        """Whether any of these sets could be smaller for nodes that may have lost a packet."""
-        if len(late) <= self.panel.negligible or (patience := self.panel.patience) is None:
-            return False
-        each = ((self._replies_to(at), self._choices[at]) for at in range(run.start, run.stop))
-        return any(patience.would_gain(*question, late) for question in each)
 
     def _can_do_without(self, late: Collection[int], run: _Run) -> bool:
         panel = self.panel
@@ -423,12 +412,13 @@ class Batch:
         replies = self._replies_to(run.start)
         return panel.patience.goes_on(replies, choices, late)
 
-    def _late_at_s(self, name: str, run: _Run, now_s: float, is_brisk: bool) -> float:
+    def _late_at_s(self, name: str, run: _Run, now_s: float, worth_s: float) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""
         timers, excused_s = self._timers, self._excused_until_s(name)
+        resent_s = timers.resent_by_s(name, self.sent_s, worth_s)
         if name in timers.overdue and excused_s <= self.sent_s:
-            return now_s
-        due_s = self._due_s(name, run, now_s, is_brisk)
+            return max(resent_s, now_s)
+        due_s = max(self._due_s(name, run, now_s, worth_s), resent_s)
         if due_s <= self._woke_s < excused_s:
             due_s = excused_s
             if name not in self._excused:
@@ -445,12 +435,10 @@ class Batch:
         running_s = self._timers.running_until_s(name, self.panel.deadline_s)
         return max(running_s, self.sent_s + self._needs_s.get(name, 0))
 
-    def _due_s(self, name: str, run: _Run, now_s: float, is_brisk: bool = False) -> float:
+    def _due_s(self, name: str, run: _Run, now_s: float, worth_s: float = math.inf) -> float:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""
         panel, timers = self.panel, self._timers
-        best_s, allowed_s = timers.of(name)
-        if is_brisk:
-            allowed_s = min(allowed_s, best_s + least_allowance_s(panel.deadline_s))
+        best_s, allowed_s = timers.of(name, worth_s)
         due_s = self.sent_s + (allowed_s if panel.dispensable else panel.deadline_s)
         if due_s > now_s:
             return due_s
@@ -490,10 +478,11 @@ class Batch:
             )
             settled.append((id, outcome))
         self._outcomes.update(settled)
-        if is_answerable and self.panel.epoch > 0:
-            self._timers.overdue.update(
-                self.panel.names[seat] for seat in run.pending - self._muted
-            )
+        if is_answerable and self.panel.epoch > 0 and (late := run.pending - self._muted):
+            self._timers.overdue.update(self.panel.names[seat] for seat in late)
+            if patience := self.panel.patience:
+                spare = run.replied - self.panel.quorum
+                patience.measure(outcome.counted, outcome.candidates, spare, now_s)
         return settled
 
     def _close(self, run: _Run) -> list[tuple[int, Outcome]]:

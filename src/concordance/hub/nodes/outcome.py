@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from concordance.epoch.shapes import reading_of
-from concordance.hub.nodes.patience import Patience
+from concordance.hub.nodes.patience import Patience, worth_of
 from concordance.merge.levels import ENTRY_BYTES, FULL_REACH, MOST_NAMED, fits
 from concordance.reading.findings import as_text
 from concordance.reading.questions import BY_NODES, OF_REFERENCE, PACKING, Read, packed
@@ -19,7 +19,7 @@ from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.catalogue import Catalogue
 from concordance.wire.numbering import Numbering
 
-_FEW_NODES, _NODES_FOR_A_SPARE_VOTE = 40, 20
+_FEW_NODES = 40
 
 
 @dataclass(eq=False)
@@ -58,10 +58,11 @@ class Panel:
         is_large = bool(self.catalogue) and self.size >= _FEW_NODES
         is_far_from_full = is_large and self.votes_that_fill > 2 * self.slack
         self.dispensable = self.slack if self.has_useful_bound or is_far_from_full else 0
-        # So many whole votes add under 5% to a set. A small consortium has none to spare.
-        spare = (len(self.names) - len(self.muted) - _FEW_NODES) // _NODES_FOR_A_SPARE_VOTE
-        self.negligible = min(max(spare, 0), self.slack) if self.has_useful_bound else 0
         self.nearly_all = self.size - self.tolerated
+
+    def worth_s(self, replies: float) -> float:
+        """For how long so many more replies are worth waiting."""
+        return replies * worth_of(self.votes_that_fill, self.patience) * self.deadline_s
 
     def scorer_at(self, seat: int) -> str:
         """The `fingerprint` for that member's `Questions`."""

@@ -1,16 +1,21 @@
 """Whether a set is worth waiting for the nodes that are late. It knows no clock.
 
 A late node gets a whole vote, so going on without it is always sound, and only makes the set
-larger. The epoch's own rule says by how much, for the very question at hand.
+larger. The epoch's own rule says by how much. That sets the time that a reply is worth, from recent
+questions. Going on with more missing than the size bound allows for takes a look at the very set.
 """
 
 import math
+import random
 from collections.abc import Callable, Collection, Sequence
 
 Replies = Sequence[bytes | None]
 
 _LITTLE = 0.05  # of the set that the late nodes could at best bring about
 _SETS_AVERAGED = 16
+_PRICE = 4  # 1% of the set is worth 4% of the deadline. journal/likely-gain.md has the curve.
+_LEAST_GAIN = 0.35  # of the set, divided by the number of whole votes that would fill it
+_MEASURE_EVERY_S = 0.2
 
 
 class Patience:
@@ -19,6 +24,26 @@ class Patience:
     def __init__(self, size: Callable[[Replies, int], int], bound: float) -> None:
         self._size, self._bound = size, bound
         self._credit = 0.0  # by how many candidates the sets weighed lately were under the bound
+        self._dice, self._measure_s = random.Random(0), -math.inf
+        self._mean_size = self._mean_saved = 0.0  # of recent sets, and by one reply to each
+
+    @property
+    def gain(self) -> float:
+        """The share of a set that one more reply has lately saved. A flood raises it."""
+        return self._mean_saved / self._mean_size if self._mean_size else 0
+
+    def measure(self, replies: Replies, choices: int, spare: int, now_s: float) -> None:
+        """Now and then, tries a set without a few of the `spare` replies that it doesn't need."""
+        if now_s < self._measure_s or spare < 1:
+            return
+        self._measure_s = now_s + _MEASURE_EVERY_S
+        heard = [seat for seat, each in enumerate(replies) if each is not None]
+        gone = {*self._dice.sample(heard, math.ceil(spare / 4))}
+        fewer = [None if seat in gone else each for seat, each in enumerate(replies)]
+        size = self._size(replies, choices)
+        saved = (self._size(fewer, choices) - size) / len(gone)
+        self._mean_size += (size - self._mean_size) / _SETS_AVERAGED
+        self._mean_saved += (saved - self._mean_saved) / _SETS_AVERAGED
 
     def goes_on(self, replies: Replies, choices: int, late: Collection[int]) -> bool:
         """Whether to answer without the `late` seats.
@@ -32,12 +57,13 @@ class Patience:
         self._credit = min(max(self._credit + self._bound - size, -most_credit), most_credit)
         return True
 
-    def would_gain(self, replies: Replies, choices: int, late: Collection[int]) -> bool:
-        """Whether the `late` seats could make this set more than a little smaller."""
-        return self._could_shrink(self._size(replies, choices), replies, choices, late)
-
     def _could_shrink(
         self, size: int, replies: Replies, choices: int, late: Collection[int]
     ) -> bool:
         at_best = [b"" if seat in late else each for seat, each in enumerate(replies)]
         return size > (1 + _LITTLE) * self._size(at_best, choices)
+
+
+def worth_of(votes_that_fill: int, patience: Patience | None) -> float:
+    """The share of the deadline that one more reply is worth. No live reply can take it to 0."""
+    return _PRICE * max(_LEAST_GAIN / max(votes_that_fill, 1), patience.gain if patience else 0)

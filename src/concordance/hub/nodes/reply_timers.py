@@ -2,11 +2,14 @@
 
 A node's timer follows its own replies, so a distant hospital is not passed over, and a liar can
 lengthen no timer but its own. One that is far slower than the rest counts as stalled.
+
+A node is likely to reply while its timer runs. After that it may yet, for as long as a lost packet
+would hold up its link. The batch says what those replies are worth, which may end either sooner.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import compress
 from typing import NamedTuple
 
@@ -18,8 +21,9 @@ from concordance.hub.nodes.outcome import Panel
 _SAMPLES = 64
 _REFRESH_S = 0.1
 _TIMES_THE_JITTER = 9  # from the median to the upper quartile. Lost packets delay a tenth or more.
-_TIMES_THE_OTHERS = 3
-_RESENDING_SHARE = 0.3  # of the longest round trip
+_RESENDING_TRIPS = 2  # for which a lost packet may hold up its link
+_CHANCE_IF_RESENT = 1 / 3  # that such a reply comes soon enough to matter
+_MOST_BEYOND_SHARE = 1 / 5  # of the deadline: no timer ends later after most nodes' usual time
 # A plug-in that is at work may overrun its timer on so many batches, and then on few.
 _MOST_EXCUSES = 200
 _EXCUSES_PER_BATCH = 0.001
@@ -69,7 +73,10 @@ class ReplyTimers:
         self._refresh_s = -math.inf
         self._reported_s: dict[str, float] = {}
         self._excused: defaultdict[str, float] = defaultdict(float)  # it outlasts a link
-        self.resending_s = 0.0  # by then, many replies that a lost packet held up have come
+        self._heard_s: dict[str, float] = {}
+        self._least_s = 0.0
+        # The longest median that the tolerated bad nodes can't have raised, and the longest timer.
+        self.usual_s, self.most_s = 0.0, math.inf
         self.stalled: set[str] = set()  # each was very late, and has met no timer since
         self.overdue: set[str] = set()  # each was passed over, and has met no timer since
 
@@ -77,20 +84,16 @@ class ReplyTimers:
         """Call it before a batch is sent."""
         if now_s < self._refresh_s:
             return
-        least_s = least_allowance_s(panel.deadline_s)
+        least_s = self._least_s = least_allowance_s(panel.deadline_s)
         names, (best_s, usual_s, slow_s) = self._quartiles()
         self._refresh_s = now_s + _REFRESH_S if len(names) >= panel.nearly_all else now_s
         allowed_s = np.maximum(best_s + least_s, usual_s + _TIMES_THE_JITTER * (slow_s - usual_s))
-        # The longest that the tolerated bad nodes can't have raised.
-        others_s = max(sorted(allowed_s.tolist())[: panel.nearly_all], default=0)
-        most_s = _MOST_GRACE_SHARE * panel.deadline_s + _TIMES_THE_OTHERS * others_s
+        self.usual_s = max(sorted(usual_s.tolist())[: panel.nearly_all], default=0)
+        most_s = self.most_s = self.usual_s + _MOST_BEYOND_SHARE * panel.deadline_s
         own = zip(*np.minimum([best_s, allowed_s], most_s).tolist(), strict=True)
         self._timers, self._untimed = dict(zip(names, own, strict=True)), Timer(0, most_s)
         steps = zip(names, (best_s // least_s).clip(0).astype(int).tolist(), strict=True)
         self._distances = {name: min(now, self._distances.get(name, now)) for name, now in steps}
-        furthest_s = max([self._timers[n][0] for n in names if n not in self.overdue], default=0)
-        more_s = _RESENDING_SHARE * furthest_s
-        self.resending_s = furthest_s + more_s if more_s > least_s else 0
 
     def farthest_first(self, names: list[str]) -> list[str]:
         """The order in which to write, so that far replies travel while the rest is written."""
@@ -110,9 +113,32 @@ class ReplyTimers:
         places = counts[rows] * [[0], [2], [3]] // 4
         return [*compress(self._rows, self._counts)], np.sort(self._times_s)[rows, places]
 
-    def of(self, name: str) -> Timer:
-        """The node's timer, as of the last refresh."""
-        return Timer(*self._timers.get(name, self._untimed))
+    def of(self, name: str, worth_s: float = math.inf) -> Timer:
+        """The node's timer as of the last refresh, for a wait that is worth so much."""
+        best_s, allowed_s = self._timers.get(name, self._untimed)
+        return Timer(best_s, min(allowed_s, self._worth_until_s(best_s, worth_s)))
+
+    def resent_by_s(self, name: str, sent_s: float, worth_s: float = math.inf) -> float:
+        """Until when a reply that a lost packet has held up may come, and is worth waiting for."""
+        best_s = self._timers.get(name, self._untimed)[0]
+        if best_s >= self.most_s:
+            return sent_s
+        held_s = self._heard_s.get(name, -math.inf) if name in self.overdue else sent_s + best_s
+        until_s = min(self._worth_until_s(best_s, worth_s), self.most_s)
+        return min(held_s + _RESENDING_TRIPS * best_s, sent_s + until_s)
+
+    def _worth_until_s(self, best_s: float, worth_s: float) -> float:
+        return max(max(best_s, self.usual_s) + worth_s, best_s + self._least_s)
+
+    def likely_replies(self, names: Iterable[str], sent_s: float, now_s: float) -> float:
+        """About how many of these pending nodes a further wait would bring in."""
+        likely, waited_s = 0.0, now_s - sent_s
+        for name in names:
+            if name not in self.overdue and waited_s <= self._timers.get(name, self._untimed)[1]:
+                likely += 1
+            elif now_s <= self.resent_by_s(name, sent_s):
+                likely += _CHANCE_IF_RESENT
+        return likely
 
     def as_if_asked_s(self, names: Sequence[str], came_s: Mapping[int, float]) -> list[float]:
         """When each of these seats' responses came, less its node's best time."""
@@ -122,6 +148,7 @@ class ReplyTimers:
     def receive(self, came_s: Mapping[str, float], sent_s: float) -> None:
         """These nodes have responded, at these times, to a question that was sent at `sent_s`."""
         rows, counts, sampled_s = self._rows, self._counts, self._sampled_s
+        self._heard_s.update(came_s)
         for name, at_s in came_s.items():
             if (row := rows.get(name)) is None:
                 row = rows[name] = len(rows)
