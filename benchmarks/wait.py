@@ -14,6 +14,8 @@ run. The waits leave out the gap between sends.
     regions  as `far`, with thirds that are 10, 35 and 65 ms away
     busy     a send takes 50 µs for each node, and the nodes share 15 machines. Two are crowded,
              and stand still for two thirds of the time, in stops of typically 25 ms.
+    lag      the nodes run plug-ins, which report their load. At any time a fiftieth of them are
+             falling behind by up to 400 ms, and catching up, over two seconds.
     late     a tenth of the nodes always take 85% of the deadline
     flood    a fifth of the nodes vote for all that they can name
     drag     they also reply at any time up to the deadline's quarter
@@ -24,6 +26,7 @@ import math
 import random
 import sys
 from dataclasses import replace
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -31,7 +34,7 @@ from ramps import tables_in
 from stalls import LANES, STALL_S
 
 from concordance.hub.epochs.prepared import PreparedEpoch
-from concordance.hub.nodes.batch import Batch, Moment, Responded
+from concordance.hub.nodes.batch import AtWork, Batch, Moment, Responded
 from concordance.hub.nodes.outcome import NodeState
 from concordance.hub.nodes.reply_timers import ReplyTimers
 from concordance.lab.liars.band import Band
@@ -43,9 +46,19 @@ QUESTIONS, GAP_S, LOSS = 3_000, 0.015, 0.005
 WARM_UP = 600  # questions that are left out, while the timers learn
 ROUND_TRIPS_S = {"far": (0.005, 0.02, 0.045, 0.08), "regions": (0.01, 0.035, 0.065)}
 MACHINES, CROWDED = 15, 2
-NETWORKS = "stalls", "busy stalls", "far", "far stalls", "far stalls flood", "late stalls"
-NATIONAL = "regions", "regions stalls", "regions busy stalls", "regions busy stalls flood"
-NATIONAL += ("regions stalls flood drag",)
+LAG_QUESTIONS = 133
+LAG_STARTS = range(0, QUESTIONS, LAG_QUESTIONS)
+NETWORKS = (
+    "stalls",
+    "stalls lag",
+    "busy stalls",
+    "far",
+    "far stalls",
+    "far stalls flood",
+    "late stalls",
+)
+NATIONAL = "regions stalls", "regions stalls lag", "regions stalls busy lag"
+NATIONAL += "regions stalls flood", "regions stalls busy lag flood", "regions stalls flood drag"
 
 
 def hold(came_s, from_s, until_s):
@@ -75,6 +88,9 @@ def arrivals_s(network, nodes, seed=0):
     if away_s := ROUND_TRIPS_S.get(kinds[0]):
         trips_s, lot = np.resize(away_s, nodes), dice.random(came_s.shape) / (2 * LOSS)
         came_s += trips_s + (lot < 1) * (GAP_S + 1.25 * trips_s) + (lot < 0.1) * 0.2
+    for lane, start in product(range(math.ceil(nodes / 50) * ("lag" in kinds)), LAG_STARTS):
+        own_s = came_s[start + 20 * lane :, dice.integers(nodes)][:LAG_QUESTIONS]
+        own_s += np.bartlett(LAG_QUESTIONS)[: len(own_s)] * dice.uniform(0.05, 0.4)
     if "late" in kinds:
         came_s[:, : nodes // 10] += 0.34
     if "drag" in kinds:
@@ -82,7 +98,7 @@ def arrivals_s(network, nodes, seed=0):
     return np.maximum.accumulate(came_s)
 
 
-def settled(panel, asked, came_s):
+def settled(panel, asked, came_s, are_plug_ins):
     """Each question's outcome, by its number."""
     timers, batches, wakes_s = ReplyTimers(), {}, {}
     events = [(number * GAP_S, number, -2) for number in range(QUESTIONS)]
@@ -101,6 +117,8 @@ def settled(panel, asked, came_s):
         elif seat == -1:
             event = Moment.WOKE
         else:
+            if are_plug_ins:
+                batches[number].handle(AtWork(panel.names[seat], None), now_s)
             event = Responded(panel.names[seat], Replies(number, True, [replies[seat]]))
         step = batches[number].handle(event, now_s)
         yield from step.settled
@@ -109,8 +127,10 @@ def settled(panel, asked, came_s):
             heapq.heappush(events, (step.wake_at_s, number, -1))
 
 
-def line(panel, rule, asked, came_s):
-    outcomes = [each for number, each in settled(panel, asked, came_s) if number >= WARM_UP]
+def line(panel, rule, asked, network, seed=0):
+    came_s, asked = arrivals_s(network, len(panel.names), seed), asked["flood" in network]
+    numbered = settled(panel, asked, came_s, "lag" in network)
+    outcomes = [each for number, each in numbered if number >= WARM_UP]
     waits_ms = 1000 * (came_s - np.arange(QUESTIONS)[:, None] * GAP_S)[WARM_UP:]
     patient = [
         len(rule.decide([e if ok else None for e, ok in zip(sent, row, strict=True)], choices))
@@ -152,8 +172,8 @@ def main():
     print(f"bound {rule.size_bound}")
     for network in NATIONAL if sys.argv[2:] else NETWORKS:
         panel = PreparedEpoch(hubs.first, hubs.calibration, rule).panel
-        panel.epoch, came_s = 1, arrivals_s(network, len(panel.names))
-        print(f"{network}:", line(panel, rule, asked["flood" in network], came_s), flush=True)
+        panel.epoch = 1
+        print(f"{network}:", line(panel, rule, asked, network), flush=True)
 
 
 if __name__ == "__main__":

@@ -223,7 +223,7 @@ def test_on_far_links_a_reply_that_a_lost_packet_held_up_is_awaited_only_if_it_h
     assert among(40, far, [held], votes_that_fill=100) == (90, 1)
 
 
-@pytest.mark.parametrize(("slow", "settled"), [(1, (75, 1)), (5, (99, 5)), (15, (145, 15))])
+@pytest.mark.parametrize(("slow", "settled"), [(1, (75, 1)), (5, (99, 5)), (15, (152, 15))])
 def test_jitter_is_allowed_for_only_as_long_as_the_likely_replies_are_worth(slow, settled):
     crowded = Node(330, usual=65, jitter=40)
     assert among(250, Node(66, usual=65), [crowded] * slow) == settled
@@ -270,6 +270,43 @@ def test_a_liar_that_poses_as_a_busy_plug_in_holds_up_few_answers():
         waits_s.append(now_s - start_s)
     assert min(waits_s[:200]) > 0.3
     assert sum(wait_s > 0.02 for wait_s in waits_s[200:]) <= 2
+
+
+@pytest.mark.parametrize(("size", "awaited_ms"), [(7, 400), (40, 174), (250, 28)])
+def test_a_plug_in_that_is_behind_and_keeps_reporting_gets_what_a_few_replies_are_worth(
+    size, awaited_ms
+):
+    names, timers = [f"n{number}" for number in range(size)], ReplyTimers()
+    timers.receive(dict.fromkeys(names, -0.999), -1)
+    terms = {"slack": slack_of(size // 5) + 1, "votes_that_fill": size // 3}
+    panel = Panel(1, names, [""] * size, size // 5, DEADLINE, has_useful_bound=True, **terms)
+    batch = Batch(panel, {1: 1}, [NodeState.PENDING] * size, timers)
+    replies = [Responded(name, Replies(1, True, [SUPPORT])) for name in names[1:]]
+    for event in Moment.DUE, Moment.SENT, *replies:
+        batch.handle(event, 0)
+    for at_ms in range(10, DEADLINE + 1):
+        timers.note_report("n0", at_ms / 1000)
+        if batch.handle(Moment.WOKE, at_ms / 1000).settled:
+            break
+    assert at_ms == pytest.approx(awaited_ms, abs=1)
+
+
+@pytest.mark.parametrize(("size", "sets"), [(5, 30), (19, 200)])
+def test_p7_one_set_is_weighed_for_a_whole_batch_only_while_sets_are_far_under_the_bound(
+    size, sets
+):
+    names, weighed = [f"n{number}" for number in range(40)], []
+    patience = Patience(lambda replies, _: weighed.append(replies.count(None)) or size, 19.5)
+    panel = Panel(1, names, [""] * 40, 8, DEADLINE, slack=3, has_useful_bound=True)
+    panel.patience, timers = patience, ReplyTimers()
+    timers.overdue, timers.stalled = {*names[:8]}, {*names[:8]}
+    for _ in range(20):
+        batch = Batch(panel, dict.fromkeys(range(10), 50), [NodeState.PENDING] * 40, timers)
+        batch.handle(Moment.DUE, 0)
+        for name in names[8:]:
+            step = batch.handle(Responded(name, Replies(0, True, [SUPPORT] * 10)), 0.002)
+        assert len(step.settled) == 10
+    assert len(weighed) == sets
 
 
 def test_p2_a_late_node_is_awaited_to_make_up_the_32():

@@ -407,10 +407,11 @@ class Batch:
                 return False  # many that have just become late share a delay, which will soon end
         if panel.patience is None or run.weighed == len(late):
             return False
-        self._cut(run.start + 1)
-        run.weighed, choices = len(late), self._choices[run.start]
-        replies = self._replies_to(run.start)
-        return panel.patience.goes_on(replies, choices, late)
+        at, stop = panel.patience.weighs(run.start, run.stop)
+        self._cut(stop)
+        run.weighed = len(late)
+        replies, count = self._replies_to(at), stop - run.start
+        return panel.patience.goes_on(replies, self._choices[at], late, count)
 
     def _late_at_s(self, name: str, run: _Run, now_s: float, worth_s: float) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""
@@ -433,7 +434,8 @@ class Batch:
         if name not in self._excused and not self._timers.has_excuses(name):
             return -math.inf
         running_s = self._timers.running_until_s(name, self.panel.deadline_s)
-        return max(running_s, self.sent_s + self._needs_s.get(name, 0))
+        until_s = max(running_s, self.sent_s + self._needs_s.get(name, 0))
+        return min(until_s, self.sent_s + self._timers.most_excused_s(name))
 
     def _due_s(self, name: str, run: _Run, now_s: float, worth_s: float = math.inf) -> float:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""

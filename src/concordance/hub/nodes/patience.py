@@ -24,7 +24,7 @@ class Patience:
     def __init__(self, size: Callable[[Replies, int], int], bound: float) -> None:
         self._size, self._bound = size, bound
         self._credit = 0.0  # by how many candidates the sets weighed lately were under the bound
-        self._dice, self._measure_s = random.Random(0), -math.inf
+        self._dice, self._measure_s = random.Random(), -math.inf
         self._mean_size = self._mean_saved = 0.0  # of recent sets, and by one reply to each
 
     @property
@@ -45,8 +45,19 @@ class Patience:
         self._mean_size += (size - self._mean_size) / _SETS_AVERAGED
         self._mean_saved += (saved - self._mean_saved) / _SETS_AVERAGED
 
-    def goes_on(self, replies: Replies, choices: int, late: Collection[int]) -> bool:
-        """Whether to answer without the `late` seats.
+    def weighs(self, start: int, stop: int) -> tuple[int, int]:
+        """Which of some questions in a row to weigh next, and the end of those that it stands for.
+
+        While sets are far under the bound, one stands for all. No node can know which.
+        """
+        if _SETS_AVERAGED * self._bound <= 2 * self._credit < math.inf:
+            return self._dice.randrange(start, stop), stop
+        return start, start + 1
+
+    def goes_on(
+        self, replies: Replies, choices: int, late: Collection[int], count: int = 1
+    ) -> bool:
+        """Whether to answer `count` questions like this one without the `late` seats.
 
         Once it has said no, ask until it says yes, since it keeps the mean of those sets.
         """
@@ -54,7 +65,8 @@ class Patience:
         keeps_bound = size < choices and size <= self._bound + self._credit < math.inf
         if late and not keeps_bound and self._could_shrink(size, replies, choices, late):
             return False
-        self._credit = min(max(self._credit + self._bound - size, -most_credit), most_credit)
+        credit = self._credit + count * (self._bound - size)
+        self._credit = min(max(credit, -most_credit), most_credit)
         return True
 
     def _could_shrink(

@@ -23,7 +23,7 @@ _REFRESH_S = 0.1
 _TIMES_THE_JITTER = 9  # from the median to the upper quartile. Lost packets delay a tenth or more.
 _RESENDING_TRIPS = 2  # for which a lost packet may hold up its link
 _CHANCE_IF_RESENT = 1 / 3  # that such a reply comes soon enough to matter
-_MOST_BEYOND_SHARE = 1 / 5  # of the deadline: no timer ends later after most nodes' usual time
+_FEW_REPLIES = 4  # a node that is slow, or has an excuse, is given no longer than so many are worth
 # A plug-in that is at work may overrun its timer on so many batches, and then on few.
 _MOST_EXCUSES = 200
 _EXCUSES_PER_BATCH = 0.001
@@ -74,7 +74,7 @@ class ReplyTimers:
         self._reported_s: dict[str, float] = {}
         self._excused: defaultdict[str, float] = defaultdict(float)  # it outlasts a link
         self._heard_s: dict[str, float] = {}
-        self._least_s = 0.0
+        self._least_s, self._few_s = 0.0, math.inf
         # The longest median that the tolerated bad nodes can't have raised, and the longest timer.
         self.usual_s, self.most_s = 0.0, math.inf
         self.stalled: set[str] = set()  # each was very late, and has met no timer since
@@ -89,7 +89,9 @@ class ReplyTimers:
         self._refresh_s = now_s + _REFRESH_S if len(names) >= panel.nearly_all else now_s
         allowed_s = np.maximum(best_s + least_s, usual_s + _TIMES_THE_JITTER * (slow_s - usual_s))
         self.usual_s = max(sorted(usual_s.tolist())[: panel.nearly_all], default=0)
-        most_s = self.most_s = self.usual_s + _MOST_BEYOND_SHARE * panel.deadline_s
+        others_s, self._few_s = self.usual_s + least_s, panel.worth_s(_FEW_REPLIES)
+        more_s = _MOST_GRACE_SHARE * panel.deadline_s + min(2 * others_s, self._few_s)
+        most_s = self.most_s = others_s + more_s
         own = zip(*np.minimum([best_s, allowed_s], most_s).tolist(), strict=True)
         self._timers, self._untimed = dict(zip(names, own, strict=True)), Timer(0, most_s)
         steps = zip(names, (best_s // least_s).clip(0).astype(int).tolist(), strict=True)
@@ -169,6 +171,10 @@ class ReplyTimers:
     def has_excuses(self, name: str) -> bool:
         """Whether its reports still earn it more time. A liar's would hold up every answer."""
         return self._excused[name] < _MOST_EXCUSES
+
+    def most_excused_s(self, name: str) -> float:
+        """From the sending. Among many nodes, one is nearly always behind and still reporting."""
+        return self._worth_until_s(self._timers.get(name, self._untimed)[0], self._few_s)
 
     def excuse(self, name: str) -> None:
         """A batch has waited past the node's timer, because of its reports."""
