@@ -132,11 +132,11 @@ PLANTS = {
     ),
     "hub-awaits-only-the-quickest": _for_load(
         {
-            "        late, overdue = run.pending -": (
+            "        late, timers = {seat:": (
                 "        if self._woke_s >= self.sent_s:\n            return now_s\n"
-                "        late, overdue = run.pending -"
+                "        late, timers = {seat:"
             ),
-            "may_settle = is_news and ": "may_settle = ",
+            "may_settle = run.awaited not in pending and ": "may_settle = ",
         }
     ),
     "silence-counts-as-no-support": _for_load(
