@@ -16,6 +16,7 @@ run. The waits leave out the gap between sends.
              and stand still for two thirds of the time, in stops of typically 25 ms.
     lag      the nodes run plug-ins, which report their load. At any time a fiftieth of them are
              falling behind by up to 400 ms, and catching up, over two seconds.
+    starved  the nodes of one machine in 15 always take 0.2 to 1 s
     late     a tenth of the nodes always take 85% of the deadline
     flood    a fifth of the nodes vote for all that they can name
     drag     they also reply at any time up to the deadline's quarter
@@ -58,6 +59,7 @@ NETWORKS = (
     "late stalls",
 )
 NATIONAL = "regions stalls", "regions stalls lag", "regions stalls busy lag"
+NATIONAL += ("regions stalls lag starved",)
 NATIONAL += "regions stalls flood", "regions stalls busy lag flood", "regions stalls flood drag"
 
 
@@ -91,6 +93,8 @@ def arrivals_s(network, nodes, seed=0):
     for lane, start in product(range(math.ceil(nodes / 50) * ("lag" in kinds)), LAG_STARTS):
         own_s = came_s[start + 20 * lane :, dice.integers(nodes)][:LAG_QUESTIONS]
         own_s += np.bartlett(LAG_QUESTIONS)[: len(own_s)] * dice.uniform(0.05, 0.4)
+    if "starved" in kinds:
+        came_s[:, ::MACHINES] += 0.6 + 0.4 * np.sin(sent_s)
     if "late" in kinds:
         came_s[:, : nodes // 10] += 0.34
     if "drag" in kinds:

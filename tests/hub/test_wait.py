@@ -229,6 +229,13 @@ def test_jitter_is_allowed_for_only_as_long_as_the_likely_replies_are_worth(slow
     assert among(250, Node(66, usual=65), [crowded] * slow) == settled
 
 
+@pytest.mark.parametrize(
+    ("size", "slow", "settled"), [(40, 1, (140, 0)), (250, 1, (94, 1)), (250, 15, (140, 0))]
+)
+def test_hospitals_that_are_always_slower_are_awaited_if_they_are_worth_it(size, slow, settled):
+    assert among(size, Node(66, usual=65), [Node(140, usual=139)] * slow) == settled
+
+
 def test_the_wait_ends_sooner_once_most_of_the_late_replies_have_come():
     crowded = [Node(90 if at else NEVER, usual=65, jitter=40) for at in range(15)]
     at, missing = among(250, Node(66, usual=65), crowded)

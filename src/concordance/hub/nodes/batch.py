@@ -435,7 +435,7 @@ class Batch:
             return -math.inf
         running_s = self._timers.running_until_s(name, self.panel.deadline_s)
         until_s = max(running_s, self.sent_s + self._needs_s.get(name, 0))
-        return min(until_s, self.sent_s + self._timers.most_excused_s(name))
+        return min(until_s, self.sent_s + self._timers.most_excused_s)
 
     def _due_s(self, name: str, run: _Run, now_s: float, worth_s: float = math.inf) -> float:
         """When the node's time ends. Once that has come, a delay at the others may extend it."""

@@ -1,10 +1,10 @@
 """How long each node usually takes to reply, and which nodes are overdue. It knows no clock.
 
-A node's timer follows its own replies, so a distant hospital is not passed over, and a liar can
+A node's timer follows its own replies, so it allows for distance and jitter, and a liar can
 lengthen no timer but its own. One that is far slower than the rest counts as stalled.
 
 A node is likely to reply while its timer runs. After that it may yet, for as long as a lost packet
-would hold up its link. The batch says what those replies are worth, which may end either sooner.
+would hold up its link. Either wait ends sooner if the likely replies together are worth less.
 """
 
 import math
@@ -118,7 +118,8 @@ class ReplyTimers:
     def of(self, name: str, worth_s: float = math.inf) -> Timer:
         """The node's timer as of the last refresh, for a wait that is worth so much."""
         best_s, allowed_s = self._timers.get(name, self._untimed)
-        return Timer(best_s, min(allowed_s, self._worth_until_s(best_s, worth_s)))
+        until_s = self._worth_until_s(best_s, worth_s)
+        return Timer(min(best_s, until_s), min(allowed_s, until_s))
 
     def resent_by_s(self, name: str, sent_s: float, worth_s: float = math.inf) -> float:
         """Until when a reply that a lost packet has held up may come, and is worth waiting for."""
@@ -130,7 +131,8 @@ class ReplyTimers:
         return min(held_s + _RESENDING_TRIPS * best_s, sent_s + until_s)
 
     def _worth_until_s(self, best_s: float, worth_s: float) -> float:
-        return max(max(best_s, self.usual_s) + worth_s, best_s + self._least_s)
+        own_s = max(max(best_s, self.usual_s) + worth_s, best_s + self._least_s)
+        return min(own_s, self.usual_s + max(worth_s, self._few_s, self._least_s))
 
     def likely_replies(self, names: Iterable[str], sent_s: float, now_s: float) -> float:
         """About how many of these pending nodes a further wait would bring in."""
@@ -172,9 +174,10 @@ class ReplyTimers:
         """Whether its reports still earn it more time. A liar's would hold up every answer."""
         return self._excused[name] < _MOST_EXCUSES
 
-    def most_excused_s(self, name: str) -> float:
+    @property
+    def most_excused_s(self) -> float:
         """From the sending. Among many nodes, one is nearly always behind and still reporting."""
-        return self._worth_until_s(self._timers.get(name, self._untimed)[0], self._few_s)
+        return self.usual_s + self._few_s
 
     def excuse(self, name: str) -> None:
         """A batch has waited past the node's timer, because of its reports."""
