@@ -13,6 +13,7 @@ from concordance import Merger
 from concordance.merge import certify, quadratic
 from concordance.merge.certify import WORK, certify_floor
 from concordance.merge.limits import table_entries
+from concordance.merge.planes import Planes
 from concordance.merge.rule import Rule
 from concordance.merge.workers import BuildThreads
 from tests.merge import specification
@@ -32,6 +33,26 @@ def true_floor(calibration, slopes, budget, rank):
 def little_work(monkeypatch):
     monkeypatch.setattr(certify, "WORK", 20_000_000)
     monkeypatch.setattr(quadratic, "_TURNS", 2)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_p1_planes_keep_a_candidate_just_if_each_has_a_set_with_which_it_passes(seed):
+    dice = np.random.default_rng(seed)
+    nodes, unit = int(dice.integers(1, 9)), int(dice.choice([3, 1024]))
+    budget, votes = int(dice.integers(nodes)), dice.integers(unit + 1, size=(nodes, 30))
+    slopes = dice.integers(unit + 1, size=(4, nodes)) * [[0], [1], [1], [1]]
+    floors = dice.integers(nodes * unit * 2 // 3 + 1, size=4)
+    planes = Planes(np.column_stack([floors, slopes]), budget)
+
+    def shortfalls(left_out):
+        sets = (list(e) for size in range(budget + 1) for e in combinations(range(nodes), size))
+        sets = [each for each in sets if set(left_out) <= set(each)]
+        sums = [slopes[:, e].sum(1)[:, None] + votes.sum(0) - votes[e].sum(0) for e in sets]
+        return (floors[:, None] - np.max(sums, axis=0)).max(axis=0).clip(0)
+
+    cast, left_out = votes.astype(np.uint16), dice.permutation(nodes)[: dice.integers(budget + 1)]
+    assert (planes.shortfalls(cast) == shortfalls([])).all()
+    assert (planes.keep(cast, np.isin(range(nodes), left_out)) == (shortfalls(left_out) == 0)).all()
 
 
 @pytest.mark.long
