@@ -115,7 +115,7 @@ def run(test):
             stack.enter_context((peer := Peer(pump)).far)
             return peer
 
-        with Pump() as pump:
+        with Pump(cores=4) as pump:
             await test(pump, connect)
 
     with ExitStack() as stack:

@@ -10,7 +10,7 @@ _READING_S = 0.001
 class NoPump(nullcontext):
     """Leaves each link on the event loop."""
 
-    def __init__(self, loop=None):
+    def __init__(self, loop=None, cores=1):
         super().__init__(self)
         self._loop = loop or asyncio.get_running_loop()
         self._now_s = (

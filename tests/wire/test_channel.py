@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from concordance.wire import channel as channels
-from concordance.wire.channel import WITH_HUB, WITH_NODE, Channel
+from concordance.wire.channel import WITH_HUB, WITH_NODE, Board, Channel
 from concordance.wire.frames import frame
 from concordance.wire.messages import PROTOCOL, Decline, Heartbeat, Hello, Reply, Standing
 from concordance.wire.meter import Meters
@@ -146,3 +146,19 @@ def test_a_peer_that_stops_reading_is_dropped():
         channel.send_now(Heartbeat())
 
     assert hear(prepare=stall)[0] == "stopped reading"
+
+
+def test_links_on_one_board_share_a_timer_and_an_error_in_one_tick_costs_no_other():
+    async def main():
+        loop, board, ticked, errors, timers = asyncio.get_running_loop(), Board(), [], [], []
+        loop.set_exception_handler(lambda _, about: errors.append(about))
+        loop.call_at = lambda at_s, call: timers.append(call)
+        for tick in [lambda: 1 / 0, *[lambda: ticked.append(True)] * 250]:
+            board.at_next_tick(tick)
+        (timer,) = timers
+        timer()
+        await asyncio.sleep(0)
+        board.at_next_tick(tuple)
+        assert (len(ticked), len(errors), len(timers)) == (250, 1, 2)
+
+    asyncio.run(main())

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from array import array
-from itertools import chain, groupby
+from itertools import chain, groupby, product
 from random import Random
 
 import msgspec
@@ -43,6 +43,45 @@ def ask(pump, peers, first_id, limits):
 
 def payloads(data):
     return list(map(bytes, FrameReader(1 << 30).feed(bytes(data)))) if data else []
+
+
+def test_hundreds_of_lines_that_share_threads_each_get_their_own_batches_in_order():
+    async def test(pump, connect):
+        peers, groups, ids = [connect() for _ in range(200)], [], range(1, 11)
+        pump.on_blocks = groups.append
+        for id in ids:
+            ask(pump, peers, id, [(300, 4)])
+            for peer in peers:
+                peer.line.send(frame(bytes([id])))
+        await turn_of(pump)
+        for seat, peer in enumerate(peers):
+            own = encode([msgspec.structs.replace(BATCH, fingerprint=f"n{seat}")])
+            assert payloads(peer.read()) == [each for id in ids for each in (own, bytes([id]))]
+        for id, (seat, peer) in product(ids, enumerate(peers)):
+            peer.say(encode([Replies(id, True, [reply_of([(seat, 8 + id)])])]))
+        await turn_of(pump)
+        got = [(e.first_id, *pair) for e in groups for pair in zip(*e[2:4], strict=True)]
+        wanted = [(id, seat, [reply_of([(seat, 8 + id)])]) for id in ids for seat in range(200)]
+        assert sorted(got) == wanted
+
+    run(test)
+
+
+def test_far_replies_that_trickle_in_wake_the_loop_seldom_while_most_are_still_to_come():
+    async def test(pump, connect):
+        peers, groups = [connect() for _ in range(200)], []
+        pump.on_blocks = groups.append
+        ask(pump, peers, 1, [(4, 4)])
+        await turn_of(pump)
+        await asyncio.sleep(0.1)
+        began_s = time.monotonic()
+        for peer in peers[:60]:
+            peer.say(encode([Replies(1, True, [SUPPORT])]))
+            await asyncio.sleep(0.001)
+        await until(lambda: sum(len(each.seats) for each in groups) == 60)
+        assert len(groups) <= (time.monotonic() - began_s) / 0.008
+
+    run(test)
 
 
 def test_each_node_gets_the_batch_with_its_own_fingerprint_and_the_loop_gets_one_list():

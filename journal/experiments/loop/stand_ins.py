@@ -1,7 +1,7 @@
 """Runs some of a test cluster's nodes in one process, nearly free: stand_ins.py FOLDER FIRST STEP.
 
 A live question gets the real replies to one of 50 earlier ones, and goes on no record. With $FAR,
-thirds of the nodes reply 10, 35 and 65 ms late, and each up to 8 ms more. With $STALLED, that many
+thirds of the nodes reply 10, 35 and 65 ms late, and each about 9 ms more. With $STALLED, that many
 never reply.
 """
 
@@ -47,6 +47,7 @@ def take(self, terms, batch):
         far_s = (0.01, 0.035, 0.065)[len(delays_s) % 3] + random.uniform(0, 0.008)
         delays_s[self] = None if is_stalled else far_s * ("FAR" in os.environ)
     if delay_s := delays_s[self]:
+        delay_s += random.expovariate(1 / 0.005)
         return asyncio.get_running_loop().call_later(delay_s, terms.channel.send_now, *blocks)
     return delay_s is None or terms.channel.send_now(*blocks)
 

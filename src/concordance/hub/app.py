@@ -64,6 +64,7 @@ from concordance.hub.nodes.name_keys import NameKeys
 from concordance.hub.nodes.page_bearers import PageBearers
 from concordance.hub.nodes.replay_file import Replays, keep_replays, read_replays
 from concordance.hub.services import Service, Services
+from concordance.merge.workers import usable_cores
 from concordance.wire import tickets
 from concordance.wire.addresses import AddressBook
 from concordance.wire.channel import Handler
@@ -106,7 +107,7 @@ class Hub:
         peers = Peers(config.name, consortium, config.audit is not None, digest_of_secret(secret))
         name_keys = NameKeys(secret, config.name, config.data_dir)
         links = NodeLinks(consortium, orders, pins, name_keys)
-        pump = Pump()
+        pump = Pump(cores=usable_cores())
         fanout = Fanout(links, pump)
         links.meters.is_idle = fanout.is_idle
         saved = read_replays(config.data_dir)

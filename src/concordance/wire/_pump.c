@@ -41,7 +41,8 @@ static PyObject *make(PyObject *module, PyObject *args) {
         return NULL;
     PyObject *handle = new_handle("pump", sizeof(Pump));
     if (handle && as_pump(handle, &pump)) {
-        pthread_mutex_init(&pump->lock, NULL);
+        pthread_mutex_init(&pump->lock, NULL), pthread_mutex_init(&pump->crew.lock, NULL);
+        pthread_cond_init(&pump->crew.has_work, NULL), pthread_cond_init(&pump->crew.is_done, NULL);
         pump->loop.bell = loop_bell, pump->thread.bell = thread_bell;
         pump->most_frame_bytes = most_frame_bytes, pump->flush_soon = Py_NewRef(flush_soon);
         if (!begin_watching(pump)) {
@@ -54,14 +55,15 @@ static PyObject *make(PyObject *module, PyObject *args) {
     return handle;
 }
 
-static PyObject *run(PyObject *module, PyObject *handle) {
+static PyObject *run(PyObject *module, PyObject *args) {
     Pump *pump;
-    if (!as_pump(handle, &pump)) return NULL;
+    int is_hand;
+    if (!PyArg_ParseTuple(args, "O&p", as_pump, &pump, &is_hand)) return NULL;
 #ifdef __linux__
     pthread_setname_np(pthread_self(), "pump");
 #endif
     Py_BEGIN_ALLOW_THREADS
-    serve(pump);
+    is_hand ? lend_hand(&pump->crew) : serve(pump);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
@@ -87,7 +89,7 @@ static PyObject *open_(PyObject *module, PyObject *args) {
     line->opening = (Parcel){.line = line, .kind = OPEN};
     line->ending = (Parcel){.line = line, .kind = END};
     line->closing = (Parcel){.line = line, .kind = CLOSE};
-    line->socket = socket, line->session = session;
+    line->socket = socket, line->session = session, line->most_frame_bytes = pump->most_frame_bytes;
     line->handle = Py_NewRef(handle), line->owner = Py_NewRef(owner);
     PyObject *ordered = order(pump, &line->opening);
     if (!ordered) Py_CLEAR(handle);
@@ -141,7 +143,7 @@ static PyObject *ask(PyObject *module, PyObject *args) {
     Batch *batch = malloc(sizeof(Batch) + limits.len);
     Queue frames = {0};
     if (batch) {
-        *batch = (Batch){0, first_id, limits.len / (2 * sizeof(uint32_t))};
+        *batch = (Batch){0, first_id, limits.len / (2 * sizeof(uint32_t)), now_ms()};
         memcpy(batch->limits, limits.buf, limits.len);
     }
     while (batch && made < count && add_frame(&frames, PyList_GET_ITEM(addressees, made), &before, &after))
@@ -320,7 +322,7 @@ static PyObject *has_more(PyObject *module, PyObject *handle) {
 
 static PyMethodDef methods[] = {
     {"watch", watch, METH_VARARGS, NULL},  {"session", session, METH_NOARGS, NULL},
-    {"make", make, METH_VARARGS, NULL},    {"run", run, METH_O, NULL},
+    {"make", make, METH_VARARGS, NULL},    {"run", run, METH_VARARGS, NULL},
     {"open", open_, METH_VARARGS, NULL},   {"write", write_, METH_VARARGS, NULL},
     {"ask", ask, METH_VARARGS, NULL},      {"close", close_, METH_VARARGS, NULL},
     {"turn", turn, METH_VARARGS, NULL},    {"flush", flush, METH_VARARGS, NULL},

@@ -22,8 +22,8 @@ def make(
     It calls `flush_soon` when something begins to wait for `flush`.
     """
 
-def run(pump: Pump, /) -> None:
-    """The thread's work, without the GIL. It returns after the last `flush`."""
+def run(pump: Pump, is_hand: bool, /) -> None:
+    """The thread's work, or a hand's, without the GIL. It returns after the last `flush`."""
 
 def open(pump: Pump, socket: int, session: Session, owner: object, /) -> Line:
     """The pump then owns the socket. It keeps the session's owner, which nobody else may use.

@@ -74,6 +74,20 @@ class Board:
         self.changes = 0  # of any channel's `responsive`
         self.queued: dict[Channel, None] = {}  # those with messages that have yet to leave
         self.holding: dict[Channel, asyncio.Task[None]] = {}  # those whose messages wait their turn
+        self._ticks: list[Callable[[], None]] = []
+
+    def at_next_tick(self, tick: Callable[[], None]) -> None:
+        """All of a process's links tick together, so that it wakes once for them."""
+        if not self._ticks:
+            loop = asyncio.get_running_loop()
+            next_s = (round((loop.time() - _PHASE_S) / TICK_S) + 1) * TICK_S + _PHASE_S
+            loop.call_at(next_s, self._tick)
+        self._ticks.append(tick)
+
+    def _tick(self) -> None:
+        ticks, self._ticks, loop = self._ticks, [], asyncio.get_running_loop()
+        for tick in ticks:
+            loop.call_soon(tick)  # so that one's error costs no other its tick
 
     def flush(self) -> None:
         """Writes all those messages now."""
@@ -351,9 +365,7 @@ class Channel(asyncio.Protocol):
             handler.opened(self)
 
     def _tick_later(self) -> None:
-        """All of a process's links tick together, so that it wakes once for them."""
-        next_s = (round((self._loop.time() - _PHASE_S) / TICK_S) + 1) * TICK_S + _PHASE_S
-        self._loop.call_at(next_s, self._tick)
+        self.board.at_next_tick(self._tick)
 
     def _tick(self) -> None:
         if self.tally:

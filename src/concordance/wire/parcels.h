@@ -19,8 +19,9 @@ typedef enum { OPEN, DATA, BLOCK, TURN, END, CLOSE } Kind;
 
 /* A batch of questions. Once it is posted, only the thread touches it. */
 typedef struct {
-    size_t holders;
+    atomic_size_t holders;
     uint64_t first_id, count;
+    double asked_ms;
     uint32_t limits[]; /* as in `is_valid` */
 } Batch;
 
@@ -37,6 +38,7 @@ typedef struct Parcel {
     long overhead_bytes; /* of DATA that was read */
     Owed owed; /* for DATA that asks a batch. A BLOCK has the seat. */
     double at_ms; /* when a TURN had written, or a BLOCK was read */
+    double may_wait_ms; /* of a BLOCK */
     bool is_urgent, is_taken;
 } Parcel;
 
@@ -65,10 +67,11 @@ typedef struct Line {
     Py_ssize_t place; /* of its last read, in the list that `take` made */
     /* The thread's: */
     struct Line *next, *asked_before, *asked_after; /* the last two are among the awaited */
-    Queue unsent;
-    bool has_ended, has_spoken, is_awaited, is_unframed;
-    short events; /* for which it is watched */
-    size_t asked, held_bytes;
+    struct Line *next_listed;
+    Queue unsealed, unsent, news;
+    bool has_ended, has_spoken, is_awaited, is_unframed, is_listed;
+    short events, ready; /* for which it is watched, and which have come */
+    size_t asked, held_bytes, most_frame_bytes;
     Owed owed[MOST_OWED]; /* a ring */
     uint8_t held[]; /* the start of a frame, and room for the rest and a record more */
 } Line;
@@ -78,6 +81,15 @@ typedef struct {
     Queue inbox, outbox;
     int bell;
 } Side;
+
+/* The threads that serve a list of lines. */
+typedef struct {
+    pthread_mutex_t lock;
+    pthread_cond_t has_work, is_done;
+    Line *next;
+    size_t at_work;
+    bool is_over;
+} Crew;
 
 typedef struct {
     pthread_mutex_t lock; /* for both inboxes */
@@ -89,8 +101,12 @@ typedef struct {
     size_t takes;
     /* The thread's: */
     Line *lines, *awaited; /* the second was asked last, of those that are still silent */
-    size_t count;
+    Line *first_listed, *last_listed;
+    size_t count, listed;
+    Crew crew;
     int watcher;
+    double due_ms; /* when the loop must have the news, if there is any */
+    bool is_pressing; /* some of that is held only for an awaited line */
     bool has_paused; /* some line is not read until the loop has taken its news */
 } Pump;
 

@@ -10,7 +10,11 @@ The channel learns of the blocks from a *tally* before it meters anything. So a 
 if it is left on the loop, as it is in the simulator, and if Python hides its OpenSSL's symbols.
 
 The thread *holds* what it reads for up to a millisecond, while any link that it has just asked is
-still silent.
+still silent. It holds a block for longer if many others are still to come, but for no more than
+8 ms, or an eighth of the time that the block took. Each waking of the loop costs as much as dozens
+of blocks do.
+
+Other threads, its *hands*, share the work whenever dozens of lines have some at once.
 
 The thread may be short of processor time, which is no peer's fault. So a timer for replies begins
 with `when_sent`, and ends with `when_read`.
@@ -36,6 +40,7 @@ from concordance.wire.messages import Questions
 from concordance.wire.stream import Line, Listener, Session, TlsStream, watch_sessions
 
 _BLANK = "\0" * 31  # in place of a fingerprint. No number before it has so many zeros.
+_OWN_CORES, _MOST_HANDS = 2, 3  # the first are for the loop and the thread
 
 Addressee = tuple["_pump.Line", int, bytes]
 
@@ -65,9 +70,10 @@ class Blocks(NamedTuple):
 class Pump:
     """Its thread runs for the length of one `with` block, whose end also ends every line."""
 
-    def __init__(self) -> None:
+    def __init__(self, cores: int = 1) -> None:
         self._loop = asyncio.get_running_loop()
         watch_sessions()
+        hands = min(max(cores - _OWN_CORES, 0), _MOST_HANDS)
         self._bells = socket.socketpair()
         for bell in self._bells:
             bell.setblocking(False)
@@ -75,12 +81,16 @@ class Pump:
         self._native = _pump.make(near, far, WITH_NODE.receive_limit_bytes, self._flush_soon)
         self._listeners: dict[_pump.Line, Listener] = {}
         self._after_turns: deque[Callable[[float], object]] = deque()
-        self._thread = threading.Thread(None, _pump.run, "pump", [self._native], daemon=True)
+        self._threads = [
+            threading.Thread(None, _pump.run, "pump", [self._native, at > 0], daemon=True)
+            for at in range(1 + hands)
+        ]
         self.lines: dict[Channel, _pump.Line] = {}  # the open ones
         self.on_blocks: Callable[[Blocks], None] = lambda blocks: None
 
     def __enter__(self) -> Self:
-        self._thread.start()
+        for thread in self._threads:
+            thread.start()
         self._loop.add_reader(self._bells[0].fileno(), self._hand_on)
         return self
 
@@ -88,7 +98,8 @@ class Pump:
         for listener in list(self._listeners.values()):
             listener.end()
         _pump.flush(self._native, True)  # what is written still leaves
-        self._thread.join()
+        for thread in self._threads:
+            thread.join()
         _pump.take(self._native)
         self._loop.remove_reader(self._bells[0].fileno())
         for bell in self._bells:
