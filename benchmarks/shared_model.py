@@ -46,9 +46,9 @@ from concordance.merge.levels import UNNAMED
 from concordance.merge.limits import default_budget, slack_of
 from concordance.merge.rank import paid_rank
 from concordance.shared_model import building
-from concordance.shared_model.evidence import Names
 from concordance.shared_model.features import as_reading
 from concordance.shared_model.model import Model
+from concordance.shared_model.names import Names
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.table import Table, decode_table
 from concordance.shared_model.teaching import START

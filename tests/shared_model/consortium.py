@@ -37,10 +37,14 @@ def cases(seed, count, told=0.5):
 
 @cache
 def table(node, count=1500):
-    texts, answers = zip(*cases(100 + node, count), strict=True)
+    return counts_of(cases(100 + node, count), SIZE)
+
+
+def counts_of(patients, size):
+    (texts, answers), count = zip(*patients, strict=True), len(patients)
     said, answers = features_in(as_reading(texts)), np.array(answers)
     rows, owners = np.divmod(np.unique(said.rows * count + said.texts), count)
-    users, patients = np.bincount(rows), np.bincount(answers, minlength=SIZE)
+    users, patients = np.bincount(rows), np.bincount(answers, minlength=size)
     cells, having = np.unique(answers[owners] * len(users) + rows, return_counts=True)
     places = np.divmod(cells, len(users))
     none = np.empty(0, np.uint32)

@@ -8,10 +8,11 @@ from msgspec import msgpack
 
 from concordance.shared_model import freezing, synonyms, vocabulary
 from concordance.shared_model.building import Lesson, Trial, build
-from concordance.shared_model.evidence import Names, asked_in
+from concordance.shared_model.evidence import asked_in
 from concordance.shared_model.features import IS_WORD, Features, as_reading, falling, features_in
 from concordance.shared_model.freezing import frozen
 from concordance.shared_model.model import PER_BIT, POSTING, Frozen, Model
+from concordance.shared_model.names import Names
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.table import (
     MOST_PATIENTS,

@@ -9,7 +9,7 @@ more for the hardest teaching cases than honest ones usually do. journal/shared-
 measurements that set its numbers.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -20,7 +20,6 @@ from concordance.shared_model.ceiling import ceilings_for
 from concordance.shared_model.evidence import (
     TERMS,
     Channel,
-    Names,
     Uses,
     asked_in,
     entries_of,
@@ -30,8 +29,9 @@ from concordance.shared_model.features import Floats, Integers, as_reading
 from concordance.shared_model.freezing import frozen
 from concordance.shared_model.leaning import Backing, hardest, leaned_on
 from concordance.shared_model.model import PER_NAT
+from concordance.shared_model.names import Names
 from concordance.shared_model.pool import Pool
-from concordance.shared_model.rates import rates_of
+from concordance.shared_model.rates import blocks, rates_of
 from concordance.shared_model.recall import FEWEST_FOR_A_CONDITION, Recall, no_recall, recall_of
 from concordance.shared_model.synonyms import LOOSE, STRICT, Alike
 from concordance.shared_model.table import BadTable, Table, decode_table, in_proportion
@@ -86,10 +86,7 @@ def build(
 
     kept = _helpful(lesson_of(seats, STRICT))
     # The words of the dropped tables go too.
-    trials = (
-        Trial(lesson_of(seats[kept], e), np.arange(len(kept)), START) for e in (STRICT, LOOSE)
-    )
-    best = min(trials, key=lambda each: each.loss)
+    best = _likeliest(lambda e: Trial(lesson_of(seats[kept], e), np.arange(len(kept)), START))
     if may_recall and len(answers) >= FEWEST_FOR_A_CONDITION * len(catalogue):
         recall = recall_of(questions, answers, names.keys, names.weights)
         lesson = Lesson(best.lesson.pool, names, questions, answers, recall)
@@ -125,8 +122,8 @@ class Trial:
 
     def __init__(self, lesson: Lesson, nodes: Integers, start: Weights) -> None:
         self.lesson, self.nodes = lesson, nodes
-        self.rates = rates_of(lesson.pool, nodes, lesson.names.likeness)
-        self.evidence = evidence_of(self.rates, lesson.pool.vocabulary, lesson.names, lesson.recall)
+        self.rates = rates_of(lesson.pool, nodes, lesson.names)
+        self.evidence = evidence_of(self.rates, lesson.pool, lesson.names, lesson.recall)
         self.weights = taught(self.evidence, lesson.asked, lesson.answers, start)
         self.logs = log_chances(self.evidence, self.weights, lesson.asked)
         self.loss = -float(self.logs[np.arange(len(self.logs)), lesson.answers].sum())
@@ -151,20 +148,34 @@ class Trial:
                 uses = Uses(uses.questions[known], denials[uses.rows[known]], uses.shares[known])
             if term.matrix in ("own", "family", "denied", "denied family", "deniable"):
                 uses.spread(pulls, wishes, weight)
-        pulls *= self.rates.own / (self.rates.own + self.rates.usual / 2)
+        for some in blocks(*pulls.shape):
+            pulls[some] *= self.rates.own[some] / (
+                self.rates.own[some] + self.rates.usual[some] / 2
+            )
         return pulls
 
     def helpfulness(self) -> np.ndarray:
         """For each node, about how much likelier more of its table would make the answers."""
         pool, rates, wishes = self.lesson.pool, self.rates, -np.exp(self.logs)
         wishes[np.arange(len(wishes)), self.lesson.answers] += 1
-        pulls = self.pulls(wishes) / (rates.own * rates.exposure)
-        found = np.array([pulls.ravel()[cells] @ having for cells, having in pool.parts])
+        pulls = self.pulls(wishes)
+        for some in blocks(*pulls.shape):
+            pulls[some] /= rates.worth(some)
+        found = np.array([pulls.take(cells) @ having for cells, having in pool.parts])
         diluted = np.einsum("fc,fc->c", pulls, rates.having) / rates.counted.clip(1)
         priors = self.weights.biases[0] * wishes.sum(axis=0) / len(self.nodes)
         helped: np.ndarray = found - pool.counted @ diluted
         helped += (pool.prevalences - rates.prevalences) @ priors
         return helped
+
+
+def _likeliest(trial_of: Callable[[Alike], Trial]) -> Trial:
+    """It holds one at a time, since each may take gigabytes. Blurred tables do better loosely."""
+    strict = trial_of(STRICT).loss
+    if (loose := trial_of(LOOSE)).loss < strict:
+        return loose
+    del loose
+    return trial_of(STRICT)
 
 
 def _margin(trial: Trial) -> int:

@@ -4,14 +4,13 @@ Naive Bayes alone would count a phrase and its words twice, and would read a que
 a note. So each kind of evidence has a weight, and a softmax regression fits those.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator
 from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
 
-from concordance.reading.rules import Reader, Reading
-from concordance.reading.terms.stems import term_of
+from concordance.reading.rules import Reading
 from concordance.shared_model.features import (
     AFFIRMED,
     ALONE,
@@ -27,17 +26,20 @@ from concordance.shared_model.features import (
     rows_in,
 )
 from concordance.shared_model.model import ANY_WORD, KNOWN_WORD, LONGEST_SHARE, NEW_WORD
-from concordance.shared_model.rates import Rates
+from concordance.shared_model.names import Names
+from concordance.shared_model.pool import Pool
+from concordance.shared_model.rates import Rates, blocks
 from concordance.shared_model.recall import Recall
-from concordance.shared_model.synonyms import unit
-from concordance.shared_model.vocabulary import MOST_RATES, Vocabulary
-from concordance.wire.catalogue import Condition
+from concordance.shared_model.vocabulary import Vocabulary
 
 _F = np.float32
 _STRAY, _LEAST_RATE = 0.5, 0.0015  # what a question may say by chance: times the usual, and more
 _DENIABLE, _ROUTINE = 0.1, 3e-4
 _WORDIEST, _SLIGHT_RATE = 0.7, 0.3
 MOST_AFFIRMED = 40  # phrases, past which the gain stays the same
+
+# Its cells at these rows, and at these columns or all. Whole ones would take gigabytes.
+Matrix = Callable[[Integers, Integers | None], Floats]
 
 
 class Channel(IntEnum):
@@ -86,24 +88,7 @@ TERMS = (
     Term(Channel.RECALLED, "recalled family"),
 )
 BIAS_STARTS = (1, 0, 0)
-
-
-class Names:
-    """The words of the catalogue's names, by their rarity in it."""
-
-    def __init__(self, conditions: Sequence[Condition]) -> None:
-        texts = [". ".join([each.text, *each.synonyms]) for each in conditions]
-        found = phrases_in(Reader(term_of).read(texts))
-        keys, rows = np.unique(keys_of(found.words), return_inverse=True)
-        pairs = np.unique(rows * len(texts) + found.texts.repeat(found.lengths))
-        rows, owners = np.divmod(pairs, len(texts))
-        uses = np.bincount(rows, minlength=len(keys))
-        kept = np.sort(np.argsort(-uses, kind="stable")[: MOST_RATES // len(texts)])
-        rows = rows_in(kept.astype(np.uint64), rows.astype(np.uint64))
-        weights = np.zeros((len(texts), len(kept)), _F)
-        weights[owners[rows >= 0], rows[rows >= 0]] = 1
-        weights = unit(weights * np.log(len(texts) / uses[kept]).astype(_F))
-        self.keys, self.weights, self.likeness = keys[kept], weights.T.copy(), weights @ weights.T
+SAME_FOR_ALL = "wordy", "worded"  # the matrices whose rows are all alike
 
 
 class Entries(NamedTuple):
@@ -150,18 +135,18 @@ class Uses(NamedTuple):
     rows: Integers
     shares: Floats
 
-    def sums(self, matrix: Floats, columns: Integers) -> Floats:
+    def sums(self, matrix: Matrix, columns: Integers) -> Floats:
         """Each question's sum of its rows, at its own columns."""
         sums = np.zeros(columns.shape, _F)
-        for turn in self._turns():
-            questions, rows = self.questions[turn], self.rows[turn, None] % len(matrix)
-            sums[questions] += self.shares[turn, None] * matrix[rows, columns[questions]]
+        for turn in self._turns(columns.shape[1]):
+            questions = self.questions[turn]
+            sums[questions] += self.shares[turn, None] * matrix(self.rows[turn], columns[questions])
         return sums
 
-    def add_to(self, sums: Floats, matrix: Floats, weight: float) -> None:
+    def add_to(self, sums: Floats, matrix: Matrix, weight: float) -> None:
         """Adds each question's rows to its sums."""
-        for turn in self._turns():
-            rows = matrix[self.rows[turn] % len(matrix)]
+        for turn in self._turns(sums.shape[1]):
+            rows = matrix(self.rows[turn], None)
             sums[self.questions[turn]] += (_F(weight) * self.shares[turn, None]) * rows
 
     def spread(self, matrix: Floats, wishes: Floats, weight: float) -> None:
@@ -169,11 +154,12 @@ class Uses(NamedTuple):
         for question, row, share in zip(self.questions, self.rows, self.shares, strict=True):
             matrix[row] += (weight * share) * wishes[question]
 
-    def _turns(self) -> Iterator[Integers]:
+    def _turns(self, width: int) -> Iterator[Integers]:
         """Each question's first use, then each one's second, and so on."""
         places = np.arange(len(self.questions)) - self.questions.searchsorted(self.questions)
         order = np.argsort(places, kind="stable")
-        yield from np.split(order, np.flatnonzero(np.diff(places[order])) + 1)
+        for turn in np.split(order, np.flatnonzero(np.diff(places[order])) + 1):
+            yield from (turn[some] for some in blocks(len(turn), width))
 
 
 class Asked(NamedTuple):
@@ -210,11 +196,12 @@ def asked_in(texts: Reading, fillers: tuple[int, ...], entries: Entries) -> Aske
 
 
 class Evidence(NamedTuple):
-    """What the rates say. A matrix with one row has the same for every feature."""
+    """What the rates say."""
 
-    matrices: dict[str, Floats]
+    matrices: dict[str, Matrix]
     biases: Floats  # a row for each kind
     usual: Floats  # for each feature, the share of cases that have it
+    is_agreed: np.ndarray  # whether some honest table has it
 
 
 def stray_of(rates: Rates) -> Floats:
@@ -222,36 +209,55 @@ def stray_of(rates: Rates) -> Floats:
     return _F(_STRAY) * rates.usual + _F(_LEAST_RATE)
 
 
-def evidence_of(rates: Rates, vocabulary: Vocabulary, names: Names, recall: Recall) -> Evidence:
+def evidence_of(rates: Rates, pool: Pool, names: Names, recall: Recall) -> Evidence:
     """Each matrix is of logarithms, which are about 0 where a feature says nothing."""
-    stray = stray_of(rates)
-    own, family = (np.log((e + stray) / (rates.background + stray)) for e in rates[:2])
-    denials = vocabulary.denials
+    vocabulary = pool.vocabulary
+    stray, denials = stray_of(rates), vocabulary.denials
+    plain = rates.background + stray
     # A physician denies what was thought of, which is far rarer than a routine denial.
     routine = np.append(rates.background, 0)[denials, None].astype(_F) + _F(_ROUTINE)
-    thought_of = ((rates.family + rates.own) / 2 - rates.background) / _F(_DENIABLE)
-    wordy, worded, denying = (
-        _wordiness(rates.own, (vocabulary.kinds == kind) & ~vocabulary.is_alone)
-        for kind in (0, IS_WORD, IS_DENIED)
+    own, family = _cells(rates.own), _cells(rates.family)
+
+    def lift(of: Matrix) -> Matrix:
+        return lambda rows, at: np.log((of(rows, at) + stray[rows]) / plain[rows])
+
+    def denied(of: Matrix) -> Matrix:
+        return lambda rows, at: lift(of)(denials[rows], at) * (denials[rows, None] >= 0)
+
+    def deniable(rows: Integers, at: Integers | None) -> Floats:
+        thought_of = (family(rows, at) + own(rows, at)) / 2 - rates.background[rows]
+        logs: Floats = np.log1p(thought_of.clip(0, _DENIABLE) / routine[rows])
+        return logs
+
+    kinds = np.array([[0], [IS_WORD], [IS_DENIED]])
+    wordy, worded, denying = _wordiness(
+        rates.own, (vocabulary.kinds == kinds) & ~vocabulary.is_alone
     )
-    matrices = {
-        "own": own,
-        "family": family,
-        "deniable": np.log1p(thought_of.clip(0, 1) * (_F(_DENIABLE) / routine)),
-        "denied": own[denials] * (denials >= 0)[:, None],
-        "denied family": family[denials] * (denials >= 0)[:, None],
-        "wordy": wordy[None],
-        "worded": worded[None],
-        "names": names.weights,
-        "recalled": recall.own,
-        "recalled family": recall.family,
+    matrices: dict[str, Matrix] = {
+        "own": lift(own),
+        "family": lift(family),
+        "deniable": deniable,
+        "denied": denied(own),
+        "denied family": denied(family),
+        "wordy": lambda rows, at: _cells(wordy[None])(0 * rows, at),
+        "worded": lambda rows, at: _cells(worded[None])(0 * rows, at),
+        "names": _cells(names.weights),
+        "recalled": _cells(recall.own),
+        "recalled family": _cells(recall.family),
     }
-    return Evidence(matrices, np.array([rates.prevalences, wordy, denying], _F), rates.usual[:, 0])
+    biases = np.array([rates.prevalences, wordy, denying], _F)
+    return Evidence(matrices, biases, rates.usual[:, 0], pool.usual > 0)
+
+
+def _cells(whole: Floats) -> Matrix:
+    return lambda rows, at: whole[rows] if at is None else whole[rows[:, None], at]
 
 
 def _wordiness(own: Floats, chosen: np.ndarray) -> Floats:
     """A condition with more findings is less likely to show any one of them first."""
+    totals = np.full((len(chosen), own.shape[1]), 1e-3, _F)
     # Slight rates are left out, since a liar's few counts can make a great many of those.
-    totals = chosen.astype(_F) @ (own * own / (own + _F(_SLIGHT_RATE))) + _F(1e-3)
-    found: Floats = np.log(totals / np.median(totals)).clip(-_WORDIEST, _WORDIEST)
-    return found
+    for rows in blocks(*own.shape):
+        totals += chosen[:, rows].astype(_F) @ (own[rows] ** 2 / (own[rows] + _F(_SLIGHT_RATE)))
+    found: Floats = np.log(totals / np.median(totals, axis=1, keepdims=True))
+    return found.clip(-_WORDIEST, _WORDIEST)

@@ -1,16 +1,20 @@
 """Rounds the evidence and its weights into a model's bytes, and leaves out what says little."""
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 
-from concordance.shared_model.evidence import MOST_AFFIRMED, TERMS, Entries, Evidence
+from concordance.shared_model.evidence import MOST_AFFIRMED, SAME_FOR_ALL, TERMS, Entries, Evidence
 from concordance.shared_model.features import Floats
 from concordance.shared_model.model import MOST_TIMES, PER_NAT, POSTING, USE, WHOLE, Frozen
+from concordance.shared_model.rates import blocks
 from concordance.shared_model.table import FORMAT
 from concordance.shared_model.teaching import Weights
 
 _SLIGHT = 0.05  # a logarithm that is so near its row's median is left out
-_MOST_POSTINGS = 12_000_000  # 48 MB, or twice an honest model of 5,000 conditions
+_MOST_POSTINGS = 12_000_000  # 48 MB
+_GRADES, _GRADES_PER_NAT = 128, 4  # of what a posting is worth
 
 
 def frozen(
@@ -22,7 +26,7 @@ def frozen(
 ) -> bytes:
     """`catalogue` is its digest."""
     keys, owners = np.unique(entries.keys, return_inverse=True)
-    uses, users, postings, worths, lengths = [], [], [], [], list[np.ndarray]()
+    uses, users, parts, count = [], [], list[_Part](), 0
     for name, matrix in evidence.matrices.items():
         chosen = [
             (np.flatnonzero(entries.channels == term.channel), weight)
@@ -30,17 +34,21 @@ def frozen(
             if term.matrix == name
         ]
         at = np.concatenate([each for each, _ in chosen])
-        used, rows = np.unique(entries.rows[at] % max(len(matrix), 1), return_inverse=True)
+        used, rows = np.unique(entries.rows[at] * (name not in SAME_FOR_ALL), return_inverse=True)
         uses.append(np.empty(len(at), USE))
-        uses[-1]["row"] = rows + sum(map(len, lengths))
+        uses[-1]["row"] = rows + count
         uses[-1]["times"] = np.concatenate([np.full(len(e), _times(w)) for e, w in chosen])
         users.append(owners[at])
-        its_postings, its_lengths = _sparse(matrix[used])
-        postings.append(its_postings)
-        lengths.append(its_lengths)
-        is_by_feature = len(matrix) > 1 and not name.startswith(("names", "recalled"))
-        worths.append(evidence.usual[used] if is_by_feature else np.full(len(used), np.inf))
-    all_postings, all_lengths = _within_limit(*map(np.concatenate, (postings, lengths, worths)))
+        count += len(used)
+        times = np.zeros(len(used), np.float32)
+        np.maximum.at(times, rows, np.abs(uses[-1]["times"]) / WHOLE)
+        is_by_feature = not name.startswith((*SAME_FOR_ALL, "names", "recalled"))
+        usual = evidence.usual[used] if is_by_feature else np.ones(len(used), np.float32)
+        is_agreed = evidence.is_agreed[used] if is_by_feature else usual > 0
+        for some in blocks(len(used), evidence.biases.shape[1]):
+            logs = matrix(used[some], None)
+            parts.append(_sparse(logs, times[some], usual[some], is_agreed[some]))
+    all_postings, all_lengths = _within_limit(parts)
     by_key = np.concatenate(users)
     biases = weights.biases @ evidence.biases
     return msgspec.msgpack.encode(
@@ -59,23 +67,41 @@ def frozen(
     )
 
 
-def _sparse(matrix: Floats) -> tuple[np.ndarray, np.ndarray]:
-    """The postings, and how many each row has. What all conditions get makes no difference."""
+class _Part(NamedTuple):
+    """Some rows' postings."""
+
+    postings: np.ndarray
+    grades: np.ndarray  # from 0 for the most useful. Features that few tables have come after.
+    lengths: np.ndarray
+
+
+def _sparse(matrix: Floats, times: Floats, usual: Floats, is_agreed: np.ndarray) -> _Part:
+    """What all conditions get makes no difference."""
     matrix -= np.median(matrix, axis=1, keepdims=True)
     rows, places = np.nonzero(np.abs(matrix) > _SLIGHT)
-    postings = np.empty(len(rows), POSTING)
+    postings, logs = np.empty(len(rows), POSTING), matrix[rows, places]
     postings["place"] = places
-    postings["weight"] = np.rint(PER_NAT * matrix[rows, places]).clip(-(2**15), 2**15 - 1)
-    return postings, np.bincount(rows, minlength=len(matrix))
+    postings["weight"] = np.rint(PER_NAT * logs).clip(-(2**15), 2**15 - 1)
+    # Hellinger's distance, between the feature's rate in that condition and its usual one.
+    worths = usual[rows] * np.expm1(times[rows] * logs / 2) ** 2 + 1e-30
+    grades = (-_GRADES_PER_NAT * np.log(worths)).clip(0, _GRADES - 1) + _GRADES * ~is_agreed[rows]
+    return _Part(postings, grades.astype(np.uint8), np.bincount(rows, minlength=len(matrix)))
 
 
-def _within_limit(
-    postings: np.ndarray, lengths: np.ndarray, worths: np.ndarray
-) -> tuple[np.ndarray, np.ndarray]:
-    """Empties the rarest features' rows. Words that liars make up harm no case, so they stay in."""
-    best, is_kept = np.argsort(-worths, kind="stable"), np.empty(len(lengths), np.bool_)
-    is_kept[best] = lengths[best].cumsum() <= _MOST_POSTINGS
-    return postings[is_kept.repeat(lengths)], lengths * is_kept
+def _within_limit(parts: list[_Part]) -> tuple[np.ndarray, np.ndarray]:
+    """The postings that say most, and how many each row has. A rare feature's may say a great deal.
+
+    Words that liars make up harm no case, so they stay in. But they can't take over half the room.
+    """
+    counts = sum(np.bincount(each.grades, minlength=2 * _GRADES) for each in parts)
+    totals = np.reshape(counts, (2, _GRADES)).cumsum(axis=1)
+    rooms = np.maximum(_MOST_POSTINGS // 2, _MOST_POSTINGS - totals[::-1, -1:])
+    is_kept, postings, lengths = (totals <= rooms).ravel(), [], []
+    for each in parts:
+        kept, rows = is_kept[each.grades], np.arange(len(each.lengths)).repeat(each.lengths)
+        postings.append(each.postings[kept])
+        lengths.append(np.bincount(rows[kept], minlength=len(each.lengths)))
+    return np.concatenate(postings), np.concatenate(lengths)
 
 
 def _times(weights: float | Floats) -> np.ndarray:

@@ -29,14 +29,11 @@ class Backing:
         self._times = np.concatenate([uses.shares * weight for uses, weight in chosen])
         self._times *= weights.gains(asked.affirmed)[self._cases]
         rows, places = np.concatenate([uses.rows for uses, _ in chosen]), answers[self._cases]
-        self._own, exposure = rates.own[rows, places], rates.exposure[rows, places]
+        self._own = rates.own[rows, places]
+        exposure = rates.worth((rows, places)) / self._own
         self._stray = stray_of(rates)[rows, 0]
-        cells, sums = rows * pool.shape[1] + places, np.zeros(rates.own.size, _F)
-        self._having = np.empty((len(pool.parts), len(cells)), _F)
-        for node, part in enumerate(pool.parts):
-            sums[part.cells] = part.having
-            self._having[node] = sums[cells] / (self._own * exposure)
-            sums[part.cells] = 0
+        cells = (rows * pool.shape[1] + places).astype(np.int32)
+        self._having = np.array([each.at(cells) for each in pool.parts]) / (self._own * exposure)
         seen = (1 - pool.borrowed / exposure).clip(0) / rates.counted[places].clip(1e-9)
         self._exposed = pool.counted[:, places] * seen
 

@@ -51,6 +51,13 @@ class Part(NamedTuple):
     cells: NDArray[np.int32]  # its row times the conditions, and its condition
     having: Floats
 
+    def at(self, cells: NDArray[np.int32]) -> Floats:
+        """Its counts in these."""
+        places = self.cells.searchsorted(cells)
+        found: Floats = np.append(self.having, np.float32(0))[places]
+        found[np.append(self.cells, -1)[places] != cells] = 0
+        return found
+
 
 class Pool:
     """Arrays are by node, by row of the vocabulary and by condition, in that order."""
@@ -72,7 +79,7 @@ class Pool:
                 groups, counts = _by_kind(table)
                 yield counts * its_shares.take(groups)
 
-        self.vocabulary = vocabulary_of(tables, having, budget, alike)
+        self.vocabulary = vocabulary_of(tables, having, self.counted.sum(axis=0), budget, alike)
         self.shape = len(self.vocabulary.heads), self.counted.shape[1]
         rows = [self.vocabulary.rows_for(each) for each in tables]
         self.parts = list(map(self._part, tables, rows, having(), self.counted))
@@ -82,7 +89,7 @@ class Pool:
         """Of these nodes' cells."""
         sums = np.zeros(self.shape, np.float32)
         for node in nodes:
-            sums.ravel()[self.parts[node].cells] += self.parts[node].having
+            np.add.at(sums.ravel(), *self.parts[node])
         return sums
 
     def _capped(self, claims: Floats, times: float, slack: float) -> Floats:
@@ -131,11 +138,13 @@ class Pool:
         return shares
 
     def _part(self, table: Table, rows: Integers, having: Floats, counted: Floats) -> Part:
-        kept = rows[table.rows] >= 0
-        cells = (rows[table.rows] * self.shape[1] + table.conditions)[kept]
-        cells, at = np.unique(cells, return_inverse=True)
-        sums = np.bincount(at, having[kept]).astype(np.float32)
-        return Part(cells.astype(np.int32), np.minimum(sums, counted[cells % self.shape[1]]))
+        cells = (rows * self.shape[1]).take(table.rows) + table.conditions
+        # Sorting each cell with its count's bits is several times quicker than sorting indirectly.
+        both = np.sort((cells << 32 | having.view(np.uint32))[cells >= 0])
+        firsts = np.flatnonzero(np.diff(both >> 32, prepend=-1))
+        sums = np.add.reduceat(both.astype(np.uint32).view(np.float32), firsts)
+        distinct = (both[firsts] >> 32).astype(np.int32)
+        return Part(distinct, np.minimum(sums, counted.take(distinct % self.shape[1])))
 
     def _usage(self, tables: Sequence[Table], rows: list[Integers]) -> tuple[Floats, Floats]:
         """For each row, the share of cases that have it, and of those that share their wording."""

@@ -3,16 +3,17 @@
 - **Hidden cells.** A hospital shows only counts that pass its privacy tests. So each row's patients
   count only as far as a cell at that rate would have been shown. That is its *exposure*.
 - **Borrowing.** A condition with few patients leans on its *family*, which is those that look like
-  it by their findings and their names.
+  it by their findings and their names. If it has little family, it leans on its name's kinds.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from concordance.shared_model.features import IS_DENIED, Floats, Integers
+from concordance.shared_model.names import Names, nearest
 from concordance.shared_model.pool import Pool, share_shown
-from concordance.shared_model.synonyms import unit
 
 _F = np.float32
 _LENDERS, _LIKENESS_POWER, _NAME_SHARE, _ORDINARY, _ENOUGH = 16, 6, 0.4, 4, 15
@@ -21,6 +22,8 @@ _LEAST_RATE, _RATE_STEPS = 1e-5, 48
 _RATES = np.geomspace(_LEAST_RATE, 1, _RATE_STEPS, dtype=_F)
 _USUALS = np.geomspace(0.001, 0.3, 7, dtype=_F)
 _TURNS = 4
+_LEAST_EFFECT = 0.007  # of a name on a rate. The rest are mostly noise, and would fill a model.
+_CELLS_AT_ONCE = 150_000  # so that each step finds them in a core's cache
 
 
 class Rates(NamedTuple):
@@ -31,9 +34,19 @@ class Rates(NamedTuple):
     background: Floats  # in the conditions that a feature doesn't mark out
     usual: Floats
     having: Floats
-    exposure: Floats  # with the borrowed patients
+    borrowed: float
     counted: Floats  # by condition only
     prevalences: Floats  # logarithms
+
+    def worth(self, cells: slice | tuple[Integers, Integers]) -> Floats:
+        """The patients who have these cells, with the borrowed ones."""
+        return self.having[cells] + _F(self.borrowed) * self.family[cells]
+
+
+def blocks(rows: int, width: int) -> Iterator[slice]:
+    """Of a few rows each."""
+    step = max(_CELLS_AT_ONCE // width, 16)
+    return (slice(start, start + step) for start in range(0, rows, step))
 
 
 class Exposure:
@@ -43,29 +56,20 @@ class Exposure:
         self._pool, self._size = pool, pool.shape[1]
         gaps = np.abs(np.log((usual * pool.focus)[:, None] / _USUALS))
         self._kinds = gaps.argmin(axis=1).astype(np.int32)
-        self._totals = np.zeros((self._size, len(_USUALS) * _RATE_STEPS), _F)
+        totals = np.zeros((self._size, len(_USUALS) * _RATE_STEPS), _F)
         for node in nodes:
             sizes, rows = np.unique(pool.claimed[node], return_inverse=True)
-            self._totals += pool.counted[node, :, None] * _seen(sizes, pool.floors[node])[rows]
+            totals += pool.counted[node, :, None] * _seen(sizes, pool.floors[node])[rows]
+        self._totals = totals.T.copy()
 
-    def of_all(self, rates: Floats) -> Floats:
-        """For every cell."""
-        places = self._places(rates, np.s_[:, None])
-        found: Floats = self._totals.take(places + np.arange(self._size) * self._totals.shape[1])
-        return found
-
-    def of(self, rates: Floats, cells: Integers) -> Floats:
-        """For these cells."""
-        rows, conditions = np.divmod(cells, self._size)
-        found: Floats = self._totals[conditions, self._places(rates, rows)]
-        return found
-
-    def _places(self, rates: Floats, rows: Integers | tuple[slice, None]) -> np.ndarray:
+    def of(self, rates: Floats, rows: Integers, conditions: Integers) -> Floats:
+        """For these cells. The three are broadcast together."""
         steps = np.log(rates * (self._pool.focus[rows] / _F(_LEAST_RATE)) + _F(1))
         steps *= _F((_RATE_STEPS - 1) / -np.log(_LEAST_RATE))
-        places: np.ndarray = (steps + _F(0.5)).astype(np.int32).clip(max=_RATE_STEPS - 1)
+        places = (steps + _F(0.5)).astype(np.int32).clip(max=_RATE_STEPS - 1)
         places += self._kinds[rows] * _RATE_STEPS
-        return places
+        found: Floats = self._totals.take(places * self._size + conditions)
+        return found
 
 
 def _seen(sizes: Floats, floor: float) -> Floats:
@@ -77,47 +81,63 @@ def _seen(sizes: Floats, floor: float) -> Floats:
     return share_shown(sizes * _RATES, bars, floor).reshape(len(sizes), -1)
 
 
-def rates_of(pool: Pool, nodes: Integers, name_likeness: Floats) -> Rates:
+def rates_of(pool: Pool, nodes: Integers, names: Names) -> Rates:
     """From these nodes' tables."""
     having, counted = pool.sums(nodes), pool.counted[nodes].sum(axis=0)
     usual = np.maximum(pool.usual, having.sum(axis=1) / (counted.sum() + 1)).clip(1e-6)[:, None]
-    exposure = Exposure(pool, nodes, usual[:, 0])
+    exposure, numbers = Exposure(pool, nodes, usual[:, 0]), np.arange(len(having))
+    conditions, parts = np.arange(len(counted)), list(blocks(*having.shape))
 
-    shown = np.flatnonzero(having)
-
-    def given(prior: Floats, worth: float) -> tuple[Floats, Floats]:
+    def given(some: slice, prior: Floats, worth: float) -> Floats:
         """A cell's exposure depends on its rate, so those that have a count take a few turns."""
-        total, exposed = having + _F(worth) * prior, exposure.of_all(prior * _F(0.5)) + _F(worth)
+        exposed = exposure.of(prior * _F(0.5), numbers[some, None], conditions)
+        total = having[some] + _F(worth) * prior
+        shown = np.flatnonzero(having[some] > 0)
+        rows, places = np.divmod(shown, len(counted))
+        rows += some.start
         counts = total.take(shown)
-        rates = counts / (counted[shown % len(counted)] + _F(worth))
+        rates = counts / (counted[places] + _F(worth))
         for _ in range(_TURNS):
-            rates = np.sqrt(rates * counts / (exposure.of(rates, shown) + _F(worth)))
-        exposed.put(shown, counts / rates)
-        return total / exposed, exposed
+            rates = np.sqrt(rates * counts / (exposure.of(rates, rows, places) + _F(worth)))
+        total /= exposed + _F(worth)
+        total.put(shown, rates)
+        return total
 
-    own, _ = given(_F(0.3) * usual, 3)
-    is_marked = (own > 2 * usual) & (having > 0)
-    elsewhere = usual[:, 0] * counted.sum() - (own * is_marked) @ counted
-    elsewhere /= counted.sum() - is_marked @ counted + 1
-    background = elsewhere[:, None].clip(_F(0.1) * usual, usual)
-    own, _ = given(background, 1)
+    own, marks, background = np.empty_like(having), np.empty_like(having), np.empty_like(usual)
+    is_said = (pool.vocabulary.kinds & IS_DENIED == 0)[:, None]
+    for some in parts:
+        first, mean = given(some, _F(0.3) * usual[some], 3), usual[some]
+        is_marked = (first > 2 * mean) & (having[some] > 0)
+        elsewhere = mean[:, 0] * counted.sum() - (first * is_marked) @ counted
+        elsewhere /= counted.sum() - is_marked @ counted + 1
+        background[some] = elsewhere[:, None].clip(_F(0.1) * mean, mean)
+        own[some] = rates = given(some, background[some], 1)
+        marks[some] = np.log(rates / mean).clip(0) * np.sqrt(rates) * (is_marked & is_said[some])
 
-    is_said = pool.vocabulary.kinds & IS_DENIED == 0
-    marks = unit((np.log(own / usual).clip(0) * np.sqrt(own) * is_marked)[is_said].T)
-    lent = _lent(marks @ marks.T + _F(_NAME_SHARE) * name_likeness, counted)
-    family = (own @ lent.T + _ORDINARY * background) / (lent.sum(axis=1) + _ORDINARY)
-    own, exposed = given(family, pool.borrowed)
+    lenders, lent = _lent(marks, names, counted)
+    effects = names.effects(counted)
+    family = marks
+    for some in parts:
+        by_name = ((own[some] - background[some]) @ effects) @ names.kinds
+        kin = background[some] + (by_name - _F(_LEAST_EFFECT)).clip(0)
+        by_condition = own[some].T.copy()
+        sums = np.einsum("cl,clr->rc", lent, by_condition[lenders])
+        family[some] = (sums + _ORDINARY * kin) / (lent.sum(axis=1) + _ORDINARY)
+        own[some] = given(some, family[some], pool.borrowed)
     prevalences = pool.prevalences[nodes].mean(axis=0)
-    return Rates(own, family, background, usual, having, exposed, counted, prevalences)
+    return Rates(own, family, background, usual, having, pool.borrowed, counted, prevalences)
 
 
-def _lent(likeness: Floats, counted: Floats) -> Floats:
-    """For each condition, how many patients each other one lends it."""
-    likeness /= likeness.diagonal()[:, None] + _F(1e-9)
-    np.fill_diagonal(likeness, 0)
+def _lent(marks: Floats, names: Names, counted: Floats) -> tuple[Integers, Floats]:
+    """For each condition, the others that lend it patients, and how many."""
+    marks = marks[np.count_nonzero(marks, axis=1) > 0]
+    marks /= np.sqrt(np.einsum("fc,fc->c", marks, marks) + _F(1e-12))
+    likeness, near = marks.T @ marks, (np.arange(len(counted))[:, None], names.near)
+    whole = likeness.diagonal() + _F(_NAME_SHARE)
+    likeness[near] += _F(_NAME_SHARE) * names.likeness(likeness[near], counted)
     likeness *= counted > 0
-    last = -min(_LENDERS, len(counted))
-    likeness *= likeness >= np.partition(likeness, last)[:, [last]]
+    lenders, likeness = nearest(likeness, _LENDERS)
+    likeness /= whole[:, None]
     best = likeness.max(axis=1, keepdims=True) + _F(1e-4)
-    lent: Floats = (likeness / best) ** _LIKENESS_POWER * best**2
-    return lent * (_ENOUGH * counted / (_ENOUGH + counted))
+    lent = (likeness / best) ** _LIKENESS_POWER * best**2
+    return lenders, (lent * (_ENOUGH * counted / (_ENOUGH + counted))[lenders]).astype(_F)

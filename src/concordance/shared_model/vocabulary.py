@@ -17,13 +17,14 @@ from concordance.shared_model.features import (
     falling,
     rows_in,
 )
-from concordance.shared_model.synonyms import Alike, meanings_of
-from concordance.shared_model.table import Table
+from concordance.shared_model.synonyms import Alike, is_said_phrase, meanings_of
+from concordance.shared_model.table import Table, largest
 
 MOST_RATES = 40_000_000  # features times conditions, which bounds the memory of a build
 _FREE_RATES = 8_000_000  # which a build has whatever the tables are
 _TIMES_HONEST = 2
 _MOST_WORDINGS = 300_000
+_MOST_CONDITIONS = 1_500  # that show synonyms. The rest have few cells.
 _FIRST_PLACES = 100
 
 
@@ -66,9 +67,13 @@ class Vocabulary(NamedTuple):
 
 
 def vocabulary_of(
-    tables: Sequence[Table], having: Callable[[], Iterable[Floats]], budget: int, alike: Alike
+    tables: Sequence[Table],
+    having: Callable[[], Iterable[Floats]],
+    patients: Floats,
+    budget: int,
+    alike: Alike,
 ) -> Vocabulary:
-    """`having` gives each table's cells, once they are capped."""
+    """`having` gives each table's cells, and `patients` each condition's, once they are capped."""
     fillers = _agreed_fillers(tables, budget)
     stated = [_without(each.features, fillers).keys for each in tables]
     wordings, priorities = _ranked(tables, fillers, stated, having())
@@ -82,19 +87,27 @@ def vocabulary_of(
     counted = _best(
         priorities * _holders(held, len(keys)).clip(max=1), _room(held, budget, size, 3)
     )
-    places = np.full(len(keys) + 1, len(counted))
-    places[counted] = np.arange(len(counted))
-    sums = np.zeros((len(counted) + 1, size), np.float32)
-    for table, its_rows, counts in zip(tables, rows, having(), strict=True):
-        np.add.at(sums.ravel(), places[its_rows][table.rows] * size + table.conditions, counts)
+    said = counted[is_said_phrase(wordings.some(counted))]
+    known = largest(patients, _MOST_CONDITIONS)
+    places, columns = _numbered(said, len(keys) + 1), _numbered(known, size)
+    halves = np.zeros((len(said), 2, len(known)), np.float32)
+    for node, (table, its_rows, counts) in enumerate(zip(tables, rows, having(), strict=True)):
+        row, column = places[its_rows].take(table.rows), columns.take(table.conditions)
+        cells, is_in = (2 * row + node % 2) * len(known) + column, (row >= 0) & (column >= 0)
+        np.add.at(halves.ravel(), cells[is_in], counts[is_in])
 
-    meant = meanings_of(wordings, counted, sums[:-1], alike)
+    meant = meanings_of(wordings, said, halves, alike)
     _, heads, meanings = np.unique(meant, return_index=True, return_inverse=True)
     worth = np.bincount(meanings[counted], priorities[counted], len(heads))
     kept = _best(worth, _room([np.unique(meanings[each]) for each in held], budget, size, 1))
-    numbers = np.full(len(heads), -1)
+    return Vocabulary(fillers, wordings, keys, _numbered(kept, len(heads))[meanings], heads[kept])
+
+
+def _numbered(kept: Integers, count: int) -> Integers:
+    """The place among the `kept` of each of so many, or -1."""
+    numbers = np.full(count, -1)
     numbers[kept] = np.arange(len(kept))
-    return Vocabulary(fillers, wordings, keys, numbers[meanings], heads[kept])
+    return numbers
 
 
 def _holders(held: Sequence[Integers], count: int = 0) -> Integers:
@@ -119,7 +132,9 @@ def _agreed_fillers(tables: Sequence[Table], budget: int) -> tuple[int, ...]:
 
 
 def _without(features: Features, fillers: tuple[int, ...]) -> Features:
-    words = features.words * ~np.isin(features.words, np.array(fillers, np.uint32))
+    words = features.words * (
+        rows_in(np.array(fillers, np.uint64), features.words.astype(np.uint64)) < 0
+    )
     return features._replace(words=falling(words))
 
 

@@ -11,8 +11,9 @@ import numpy as np
 
 from concordance.lab.liars.lies import BROAD
 from concordance.shared_model.building import Lesson, Trial
-from concordance.shared_model.evidence import Channel, Names
+from concordance.shared_model.evidence import Channel
 from concordance.shared_model.features import ALONE, Floats, Integers, as_reading, joined
+from concordance.shared_model.names import Names
 from concordance.shared_model.pool import Pool
 from concordance.shared_model.table import MOST_CELLS, Table
 from concordance.shared_model.teaching import START
