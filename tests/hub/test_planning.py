@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from concordance.epoch.codec import decode_calibration, encode_calibration
 from concordance.epoch.record import ScoredQuestion
+from concordance.hub.calibration import planning
 from concordance.hub.calibration.planning import Planner
 from concordance.hub.cases.confirmed_cases import from_files
 from concordance.hub.consensus.archive import Epoch
@@ -58,6 +59,15 @@ def test_p1_nights_cannot_lose_most_confirmed_cases_at_once_or_by_steps():
         with pytest.raises(HubRefusal, match="most of the confirmed cases"):
             then(epoch, if_changed=True, confirmed=since(250))
     assert then(then(night), if_changed=True, confirmed=since(250)).record.confirmed.cases == 150
+
+
+def test_a_night_cannot_lose_the_confirmed_cases_that_prove_a_guide(monkeypatch):
+    monkeypatch.setattr(planning, "frozen_ms_of", lambda *_: 1)  # as with a guide
+    record, cases = then(None, questions=FILE, catalogue=CATALOGUE, confirmed=since(0))
+    proven = Epoch(replace(record, confirmed=replace(record.confirmed, until_ms=0)), cases)
+    with pytest.raises(HubRefusal, match="most of the confirmed cases"):
+        then(proven, sampled=[], if_changed=True)
+    assert then(proven, sampled=[]).record.confirmed is None
 
 
 @pytest.mark.parametrize("later_chance", [0.25, 1e-9], ids=["quiet", "before a busy day"])

@@ -197,6 +197,7 @@ class Planner:
             panel = self._panel(request, previous, others, questions, returning, promotes=promotes)
         changed_ms = await self._changed_ms(panel, newest)
         indexed = indexed_by(self._links, panel, changed_ms)  # while its nodes are linked
+        has_lost_window = False
         if takes_window and newest:
             tries = newest.record.rescored + 1 if request.if_changed or returning else 0
             since_ms = max(usable_since_ms(indexed, newest.calibration), frozen_ms)
@@ -205,6 +206,7 @@ class Planner:
             except HubRefusal as refusal:  # the file may do without the guide's secret cases
                 if promotes or not has_enough or refusal.problem.code != "calibration_failed":
                     raise
+                has_lost_window = True
         elif period:
             await self._confirmations.read_majority()
             sampled = self._confirmations.sample.between(period.since_ms, period.until_ms, service)
@@ -222,11 +224,11 @@ class Planner:
         outline = await asyncio.to_thread(confirmed_cases.paid_for, outline, questions, period)
         parts = questions, panel, outline, heeded, stamp, returning, first
         plan = Plan(request, read, first, newest, *parts, promotes, following)
-        most = 0
-        is_moved_on = plan.is_unattended and not takes_window
-        if newest and period and is_moved_on and _most_confirmed(newest) > period.cases:
+        most, left = 0, period.cases if period else 0
+        is_moved_on = plan.is_unattended and (has_lost_window or (period and not takes_window))
+        if newest and is_moved_on and _most_confirmed(newest) > left:
             most = _most_confirmed(newest)
-            confirmed_cases.refuse_to_lose_most(most, period.cases, len(questions.cutoff))
+            confirmed_cases.refuse_to_lose_most(most, left, len(questions.cutoff))
         return plan._replace(questions=questions.with_changes(changed_ms, most))
 
     async def _with_window(
