@@ -26,6 +26,12 @@ def capped(cap: float) -> Ramp:
     return tuple(filter(None, (min(chance_of(at, parts), UNIT) for at in range(FULL_REACH))))
 
 
+def short_capped(cap: float) -> Ramp:
+    """As `capped`, but with no vote for a chance under both 1/1,024 and a quarter of the cap."""
+    ramp = capped(cap)
+    return ramp[: max(len(capped(NO_CAP)), sum(vote >= UNIT // 4 for vote in ramp))]
+
+
 def sloped(middle: int, width: int) -> Ramp:
     """A vote falls evenly from whole to nothing, over `width` levels around the `middle` one."""
     reach = min(middle + width // 2, FULL_REACH)

@@ -127,7 +127,7 @@ class Past(NamedTuple):
         same = replace(same, discounted=discounted, steps=steps)
         questions = questions_for_table(same, calibration)
         same = replace(same, rank=rank_in(same, questions))
-        paid = choices(questions, len(calibration.catalogue or ()))
+        paid = choices(questions, len(calibration.catalogue or ()), len(record.members))
         is_paid = same.rank and (bool(steps) or (same.cap, same.slope, parts) in paid)
         may_be_muted = Mutes.of(record).free_places(record.budget)
         is_paid = is_paid and len(heard) - len(discounted) - may_be_muted > record.budget

@@ -28,7 +28,7 @@ from concordance.hub.muting.estimate import Estimate
 from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.limits import slack_of, table_entries
-from concordance.merge.ramps import NO_CAP, sloped
+from concordance.merge.ramps import NO_CAP, short_capped, sloped
 from concordance.merge.rank import fewest_questions
 from concordance.merge.scaling import UNIT
 from concordance.merge.votes import Votes
@@ -42,6 +42,9 @@ _ALL_CHOICES: tuple[RampChoice, ...] = (
 # With few questions, a higher rank is worth more than a finer choice.
 _FEW_QUESTIONS = 1000
 _MANY_CONDITIONS = 750  # whose chances are smaller, and need a longer step
+# Replies name all that gets a vote, and a low cap's slightest votes are most of that. Those count
+# for something only with few cases, few members or a high cap. See journal/reply-bytes.md.
+_MANY_MEMBERS, _LOW_CAP = 64, 1 / 64
 _ATTACK_COUNTS = 4  # times, where each other size counts once
 _WORTH_A_BUILD = 1.15  # times less harm by its estimate, which is 2% in each of seven factors
 _MOST_BUILDS_OF_FLOORS = 3  # they are looser than any estimate, so every ramp would seem worth one
@@ -74,10 +77,14 @@ class _Sizes(NamedTuple):
         return self.calm <= 2 * other.calm or self.stalled <= 1.5 * other.stalled
 
 
-def choices(questions: int, conditions: int = 0) -> tuple[RampChoice, ...]:
+def choices(questions: int, conditions: int = 0, members: int = 0) -> tuple[RampChoice, ...]:
     """The ramps that a table of so many questions may have. Their parts add up to at most 1."""
     if questions >= _FEW_QUESTIONS:
-        return _ALL_CHOICES
+        low = _LOW_CAP if members >= _MANY_MEMBERS else 0
+        return tuple(
+            (NO_CAP, short_capped(cap), parts) if cap <= low else (cap, slope, parts)
+            for cap, slope, parts in _ALL_CHOICES
+        )
     steps = (92, 104) if conditions >= _MANY_CONDITIONS else (64, 92)
     return (
         *((cap, (), 5) for cap in (NO_CAP, 1 / 8, 1 / 256)),
@@ -123,9 +130,9 @@ def _choice_for(draft: EpochRecord, calibration: Calibration, threads: int) -> R
 
 def _options(forecast: Forecast, draft: EpochRecord, calibration: Calibration) -> list["_Option"]:
     """There are none if no rule can be built, as the caller will find."""
+    offered = choices(forecast.questions, len(calibration.catalogue or ()), len(draft.members))
     drafts = [
-        replace(draft, cap=cap, slope=slope, risk_parts=parts)
-        for cap, slope, parts in choices(forecast.questions, len(calibration.catalogue or ()))
+        replace(draft, cap=cap, slope=slope, risk_parts=parts) for cap, slope, parts in offered
     ]
     drafts = [each for each in drafts if rank_in(each, forecast.questions)]
     if not drafts or len(forecast.candidates) <= draft.budget:
