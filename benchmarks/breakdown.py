@@ -164,7 +164,7 @@ def print_load(hosts, caller, name, label):
     phase = next(each for each in caller.phases if each[0] == name)
     started = [each for host in hosts if host.kind == "hubs" for each in host.phases_of("start")]
     if starts_s := sorted(each[2] for each in started if phase[2] < each[2] < phase[3]):
-        return print_return(result, phase[3] - starts_s[len(starts_s) // 2])
+        print_return(result, phase[3] - starts_s[len(starts_s) // 2])
     found = [path for host in hosts for path in sorted(host.folder.glob("*.answers.npz"))]
     times = np.concatenate([each["times"] for _, each in within(found, "times", *phase[2:])])
     window = times.min() + _WARMING_S, times.max() - 1
@@ -174,7 +174,7 @@ def print_load(hosts, caller, name, label):
     print(f"  stages: {'; '.join(STAGES)}")
     for hub, answers in ("all hubs", whole), *by_hub:
         print_answers(hub, answers)
-    return print_last_nodes(hosts, whole["last"], window)
+    print_last_nodes(hosts, whole["last"], window)
 
 
 def print_return(result, left_s):

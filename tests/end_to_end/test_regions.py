@@ -64,6 +64,7 @@ def test_a_run_with_a_crash_is_recorded_and_judged(tmp_path):
         table = regions(*folders, script=SCRIPT.with_name("breakdown.py"))
         assert re.search(r"hub-0 typical \d+ ms: .* of [1-9]\d+ answers", table)
         assert re.search(r"the rest: [1-9]\d* batches a second", table)
+        assert re.search(r"answered in each second:[ \d]* [1-9]", table)
 
         orders = tmp_path / "0" / "tokens.json"
         orders.write_text(json.dumps(json.loads(orders.read_text()) | {"lost": True}))
