@@ -10,7 +10,8 @@ from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 
 
 def after(states, *, runs_plugin=True, answerable=True, epoch=1, now_s=0, responsive=True):
-    link = Link(SimpleNamespace(responsive=responsive), runs_plugin=runs_plugin)
+    channel = SimpleNamespace(responsive=responsive, peer=SimpleNamespace(name="a"))
+    link = Link(channel, runs_plugin=runs_plugin)
     failing, panel = Failing({"a": link}), Panel(1, ["a"], [""], 0, 400)
     for state in map(NodeState.__getitem__, states):
         replies = (b"" if state is NodeState.REPLIED else None,)

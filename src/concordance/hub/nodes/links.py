@@ -91,6 +91,7 @@ class Link:
     clock_offset_s: float = math.inf  # its Unix time less this hub's monotonic time, if it says
     # Names the node's process. If the node doesn't, each link may be another's.
     process: bytes = field(default_factory=lambda: secrets.token_bytes(16))
+    keeps_pin: bool = True  # on its disk
     runs_plugin: bool = True  # or has yet to say
     # By replay key: why the node failed the replay check, or None if it passed.
     verdicts: dict[bytes, str | None] = field(default_factory=dict)
@@ -227,7 +228,7 @@ class NodeLinks:
 
     def stored(self, number: int) -> set[str]:
         """The linked nodes that have at least this epoch's pin on disk, as none of 0.6.0 has."""
-        keepers = (name for name, link in self.by_name.items() if not link.channel.runs_0_6)
+        keepers = (name for name, link in self.by_name.items() if link.keeps_pin)
         return {name for name in keepers if self.pins.has_stored(name, number)}
 
     def confirmed(self, number: int) -> set[str]:
@@ -414,7 +415,7 @@ class NodeLinks:
             self.by_name[name].channel.close("connected a second time")
             self.on_lost(name)
             self.pins.forget(name)
-        self.by_name[name] = Link(channel)
+        self.by_name[name] = Link(channel, keeps_pin=not channel.runs_0_6)
         self.changes.notify()
         self._last_opened_s = time.monotonic()
         self._log(name, f"connected, version {channel.version}")
