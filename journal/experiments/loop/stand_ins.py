@@ -2,7 +2,7 @@
 
 A live question gets the real replies to one of 50 earlier ones, and goes on no record. With $FAR,
 thirds of the nodes reply 10, 35 and 65 ms late, and each about 9 ms more. With $STALLED, that many
-never reply.
+never reply. With $NAMED, replies name only so many.
 """
 
 import asyncio
@@ -35,12 +35,19 @@ def lots_of(encoded):
     return questions[0].id, lots
 
 
+def cut(reply, most):
+    entries = [reply[at : at + 3] for at in range(0, len(reply), 3)]
+    best = set(sorted(entries, key=lambda each: each[2])[:most])
+    return b"".join(filter(best.__contains__, entries))
+
+
 def take(self, terms, batch):
     if batch.epoch <= 0 or not terms.at_once:
         return plain(self, terms, batch)
     own, (id, lots) = known.setdefault((self, batch.reach), {}), lots_of(bytes(batch.questions))
     for lot in set(lots) - own.keys():
         [own[lot]] = terms.at_once([first_with[lot].text], [[]], [first_with[lot].findings])
+        own[lot] = cut(own[lot], int(os.environ.get("NAMED", "256")))
     blocks = blocks_of(id, terms.confirmed, [*map(own.get, lots)])
     if self not in delays_s:
         is_stalled = len(delays_s) * STEP + FIRST < int(os.environ.get("STALLED", "0"))
