@@ -26,8 +26,17 @@ def snapshot_of(folder, documents):
 
 def as_before_0_7(snapshot):
     """Such a snapshot's fits keep every cell."""
+    return _without(as_before_0_8(snapshot), "tests_cells")
+
+
+def as_before_0_8(snapshot):
+    """Such a snapshot's fits have the same constants for all kinds of notes."""
+    return _without(snapshot, "sets_recipe")
+
+
+def _without(snapshot, field):
     manifest = json.loads((path := snapshot / "snapshot.json").read_text())
-    del manifest["tests_cells"]
+    del manifest[field]
     path.write_text(json.dumps(manifest))
     return snapshot
 

@@ -4,6 +4,7 @@ import hashlib
 import json
 import random
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,7 +19,7 @@ from concordance.node.search.scorer import open_scorer
 from concordance.reading import meanings
 from concordance.reading.rules import Reader
 from concordance.wire.catalogue import Condition
-from tests.search.corpora import as_before_0_7, scorer_of, snapshot_of
+from tests.search.corpora import as_before_0_7, as_before_0_8, scorer_of, snapshot_of
 
 NAMES = ["asthma", "gout", "migraine", "colic", "eczema", "angina"]
 CATALOGUE = [Condition(name, f"K{place}0") for place, name in enumerate(NAMES)]
@@ -75,11 +76,13 @@ def test_weights_are_the_chances_of_new_cases(tmp_path, coded):
     assert np.log(given[np.arange(len(answers)), answers]).mean() > -1.25
 
 
-def test_a_condition_that_nobody_has_is_not_excluded(tmp_path):
+# It counts as 4 of the 1,500 patients, and 0.7.0 gave it far more.
+@pytest.mark.parametrize(("made", "least"), [(as_before_0_8, 0.005), (Path, 4 / 1500)])
+def test_a_condition_that_nobody_has_is_not_excluded(tmp_path, made, least):
     conditions = [*CATALOGUE, Condition("tophaceous gout"), Condition("kuru")]
-    ranker = scorer_of(tmp_path, hospital()).for_catalogue(conditions)
+    ranker = opened(made(snapshot_of(tmp_path, hospital()))).for_catalogue(conditions)
     *known, relative, unheard_of = chances(ranker, "podagra")
-    assert known[1] > 10 * max(relative, unheard_of) and min(relative, unheard_of) > 0.005
+    assert known[1] > 10 * max(relative, unheard_of) and min(relative, unheard_of) > least
     # Having no look-alike earns more benefit of the doubt, but the sign favours the relative.
     *_, relative_if_not, unheard_of_if_not = chances(ranker, "pallor")
     assert relative / unheard_of > 2 * relative_if_not / unheard_of_if_not
@@ -88,8 +91,8 @@ def test_a_condition_that_nobody_has_is_not_excluded(tmp_path):
 def test_a_great_many_unknown_conditions_share_their_benefit_of_the_doubt(tmp_path, monkeypatch):
     def chance_of_gout():
         unknown = [Condition(f"zz{each}") for each in range(40)]
-        ranker = scorer_of(tmp_path, hospital()).for_catalogue([*CATALOGUE, *unknown])
-        return chances(ranker, "podagra")[1]
+        scorer = opened(as_before_0_8(snapshot_of(tmp_path, hospital())))
+        return chances(scorer.for_catalogue([*CATALOGUE, *unknown]), "podagra")[1]
 
     swamped = chance_of_gout()
     monkeypatch.setattr(fitting, "_MOST_UNKNOWN", 4)
@@ -330,18 +333,18 @@ def test_a_deleted_snapshots_model_stays_out_of_one_with_its_name(tmp_path, monk
 
 
 @pytest.mark.parametrize(
-    ("edition", "is_older", "bits"),
+    ("edition", "made", "bits"),
     [
-        (3, True, "997f68b7c1e65114"),
-        (4, True, "ad0322c9fb05d8c4"),
-        (indexing.EDITION, False, "029f2fd7a20076c5"),
+        (3, as_before_0_7, "997f68b7c1e65114"),
+        (4, as_before_0_7, "ad0322c9fb05d8c4"),
+        (4, as_before_0_8, "029f2fd7a20076c5"),
+        (indexing.EDITION, Path, "677b99c10b60bf8e"),
     ],
 )
-def test_every_machine_fits_these_bits(tmp_path, monkeypatch, edition, is_older, bits):
+def test_every_machine_fits_these_bits(tmp_path, monkeypatch, edition, made, bits):
     """If a change alters them, it must alter `_FIT` too."""
     monkeypatch.setattr(indexing, "EDITION", edition)  # the fingerprint seeds the fit
-    snapshot = snapshot_of(tmp_path, hospital())
-    ranker = opened(as_before_0_7(snapshot) if is_older else snapshot).for_catalogue(CATALOGUE)
+    ranker = opened(made(snapshot_of(tmp_path, hospital()))).for_catalogue(CATALOGUE)
     replies = json.dumps([ranker.best(told(place, random.Random(2)), 6) for place in range(6)])
     assert hashlib.sha256(replies.encode()).hexdigest()[:16] == bits
 

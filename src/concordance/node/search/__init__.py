@@ -13,7 +13,7 @@ With a catalogue, the hospital knows every rival in advance, and `fitting` makes
    `cells` counts its patients' features. The privacy floor is applied there. `traits` measures
    their ages and sexes.
 6. `likeness` finds the conditions that a rare one borrows from, and `rates` makes the weights, by
-   the constants in `recipes`.
+   constants that `recipes` suits to the notes.
 7. `stored_models` runs all that in a child process, and keeps the result.
 
 For lists, a large hospital fits such a model of its `own_conditions`, and `linking` finds each

@@ -24,8 +24,8 @@ from concordance.node.search.model import Fit, Model, postings_of
 from concordance.node.search.own_conditions import find_own, names_of
 from concordance.node.search.profiles import Profiler
 from concordance.node.search.rarity import Rarities
-from concordance.node.search.rates import rarities_of, weigh
-from concordance.node.search.recipes import PLAIN, Recipe, for_votes
+from concordance.node.search.rates import lift_of, rarities_of, weigh
+from concordance.node.search.recipes import PLAIN, Recipe, as_in_0_7, for_notes
 from concordance.node.search.synonyms import learn_lexicon
 from concordance.node.search.vectors import ENTRY
 from concordance.node.search.weighing import packed_prior
@@ -37,8 +37,9 @@ from concordance.wire.catalogue import Condition
 _FEWEST_PATIENTS = 1000
 _FEWEST_LABELLED = 330  # patients, summed over the names
 _UNKNOWN = 0.8  # times the floor: the patients that a condition is given if it has too few
-_GAIN_IF_RARE = -1.3
-_PROFILE_GAIN, _MOST_PROFILE_GAIN = 0.1, 1.5
+_FEW = 3  # likewise
+_IMAGINED_CONDITIONS = 10
+_MOST_PROFILE_GAIN = 1.5
 _MOST_SCARCITY, _USUAL_RARITY = 0.5, 0.2
 _MOST_UNKNOWN = (
     400  # conditions. More share their benefit of the doubt, or they would fill a reply.
@@ -76,13 +77,20 @@ class Fitter:
         cases = find_cases(self._index, [each.names for each in self._candidates], self._floor)
         if not (counted := _count(self._index, cases, self._floor, self._shuffle, profiled.size)):
             return profiled
-        recipe = for_votes(counted.rarity) if self._index.tests_cells else PLAIN
+        recipe = self._recipe(counted)
         names = self._names(counted.lexicon)
         rarities = rarities_of(counted.cells.patients)[names.conditions]
         gains = recipe.name + recipe.name_if_rare * rarities * rarities
         hints = names._replace(weights=gains * names.weights)
         # Notes make "chronic" a synonym of whichever illness is most often chronic. Names must not.
         return profiled._replace(fit=counted.fit(self._names(lexicon_of({})), 1, recipe, hints))
+
+    def _recipe(self, counted: "_Counted") -> Recipe:
+        index = self._index
+        if not index.sets_recipe:
+            return as_in_0_7(counted.rarity) if index.tests_cells else PLAIN
+        terms = index.lengths(2 * np.arange(len(index.patients)))
+        return for_notes(counted.rarity, int(np.median(terms)), lift_of(counted.cells))
 
     def _profiled(self) -> Model:
         """The model that gives the weights that a list would."""
@@ -139,16 +147,26 @@ class _Counted(NamedTuple):
         """That of the average patient's condition."""
         return float((rarities_of(self.patients) * self.patients).sum() / self.patients.sum())
 
+    def commonness(self, patients: ArrayLike) -> Floats:
+        return log(np.maximum(patients, _UNKNOWN * self.floor))
+
     def biases(self, patients: ArrayLike, recipe: Recipe) -> Floats:
         power = recipe.prevalence + recipe.prevalence_if_rare * self.rarity
-        return power * log(np.maximum(patients, _UNKNOWN * self.floor))
+        return power * self.commonness(patients)
 
-    def doubts(self, lenders: Lenders, recipe: Recipe) -> Floats:
-        """What each condition's bias gains from how little is known of it."""
-        is_unknown, lent = self.cells.patients == 0, sum(lenders.worth.T)
-        unlent = rarities_of(self.cells.patients) * _WELL_LENT / (_WELL_LENT + lent)
+    def doubts(self, lenders: Lenders, recipe: Recipe) -> tuple[Floats, Floats]:
+        """What each condition's bias and slope gain from how little is known of it."""
+        patients = self.cells.patients
+        is_unknown, lent = patients == 0, sum(lenders.worth.T)
+        unlent = rarities_of(patients) * _WELL_LENT / (_WELL_LENT + lent)
         times = 1 / exp(-recipe.unknown * is_unknown - recipe.unlent * unlent)
-        return log(1 + (times - 1) * _MOST_UNKNOWN / max(is_unknown.sum(), _MOST_UNKNOWN))
+        shared = log(1 + (times - 1) * _MOST_UNKNOWN / max(is_unknown.sum(), _MOST_UNKNOWN))
+        # The fewer conditions only just pass the floor, the further under it the others are.
+        has_few = ~is_unknown & (patients < _FEW * self.floor)
+        crowd = (is_unknown.sum() + _IMAGINED_CONDITIONS) / (has_few.sum() + _IMAGINED_CONDITIONS)
+        biases = shared + is_unknown * (recipe.if_unknown + recipe.if_crowded * log(crowd))
+        slopes = recipe.slope_if_unknown * is_unknown + recipe.slope_if_unlent * unlent
+        return biases, slopes + recipe.slope_if_common * self.commonness(self.patients)
 
     def fit(self, names: Table, doubt: float, recipe: Recipe, *more_weights: Table) -> Fit:
         lenders = find_lenders(self.cells, names)
@@ -157,15 +175,19 @@ class _Counted(NamedTuple):
         usual, own = exp(-recipe.flatness * np.array([_USUAL_RARITY, self.rarity]))
         table, slopes = table._replace(weights=own / usual * table.weights), own / usual * slopes
         lengths = Table(self.cells.vocabulary, np.full(len(scales), len(slopes)), scales)
-        biases = self.biases(self.patients, recipe) + self.doubts(lenders, recipe)
+        baselines = np.add(
+            [self.biases(self.patients, recipe), slopes], self.doubts(lenders, recipe)
+        )
         # Profiles hold rarer words than cells do, which matters where most conditions are rare.
         scarcity = min(doubt * self.rarity * self.rarity, _MOST_SCARCITY)
         return Fit(
             self.lexicon,
             weights=postings_of(*joined([table, lengths])),
-            baselines=np.array([biases, slopes], np.float32).tobytes(),
-            gain=1 + _GAIN_IF_RARE * scarcity,
-            profile_gain=min(_PROFILE_GAIN + recipe.profile_if_rare * scarcity, _MOST_PROFILE_GAIN),
+            baselines=baselines.astype(np.float32).tobytes(),
+            gain=1 + recipe.gain_if_rare * scarcity,
+            profile_gain=min(
+                recipe.profile + recipe.profile_if_rare * scarcity, _MOST_PROFILE_GAIN
+            ),
         )
 
 

@@ -32,7 +32,7 @@ class Index:
     def __init__(self, snapshot: Path, manifest: Manifest) -> None:
         self.snapshot, self.has_documents = snapshot, bool(manifest.documents_digest)
         self.reading, self.tests_cells = manifest.reading, manifest.tests_cells
-        self._caps_patients = manifest.caps_patients
+        self._caps_patients, self.sets_recipe = manifest.caps_patients, manifest.sets_recipe
         files = [snapshot / column.name for column in layout.COLUMNS]
         self.seal = Seal(
             snapshot,

@@ -58,6 +58,7 @@ def write_snapshot(
         tests_cells=True,
         has_values=has_values,
         caps_patients=True,
+        sets_recipe=True,
     )
     (directory / FILE_NAME).write_bytes(msgspec.json.encode(manifest))
     progress(count)

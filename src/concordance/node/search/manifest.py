@@ -38,9 +38,10 @@ class Manifest(_Versioned, frozen=True):
     documents_digest: str = ""
     notes_until_s: int = 0  # Unix time, after which no note was written. 0: when it was made.
     reading: int = OLDEST_EDITION  # of the cues that read its notes
-    tests_cells: bool = False  # and is fitted in all else as 0.7.0 does it: see recipes.py
+    tests_cells: bool = False  # against coincidences, and is fitted with ages and sexes
     has_values: bool = False  # some were read in its notes: see reading/values
     caps_patients: bool = False  # in judging which diagnoses are main: see `Index.are_heard`
+    sets_recipe: bool = False  # its fits set their constants by its notes: see recipes.py
 
 
 def digest_of(files: list[Path], without_patient: int) -> str:

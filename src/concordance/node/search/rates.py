@@ -4,16 +4,17 @@ It is naive Bayes, with three repairs. A condition's counts are shrunk toward it
 theirs toward the hospital's. A count that the floor hides is taken at its expected value, and not
 as 0. And a feature that repeats another, as a pair may repeat its words, has a smaller *scale*.
 
-The constants are the same in every hospital. Fitting them to patients would let an admin read a
-diagnosis from them. journal/counted-scorer.md says how they were chosen, and recipes.py has more.
+The constants here are the same in every hospital. journal/counted-scorer.md says how they were
+chosen, and recipes.py has those that a fit sets.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 
-from concordance.node.search.arithmetic import Floats, Integers, exp, log
+from concordance.node.search.arithmetic import Floats, Integers, exp, log, total
 from concordance.node.search.cells import Cells
+from concordance.node.search.index import Features
 from concordance.node.search.likeness import Lenders, Table, joined
 from concordance.node.search.recipes import Recipe
 from concordance.node.search.traits import ratios_of
@@ -25,9 +26,7 @@ _STRAY, _STRAY_IF_RARE = 0.1, 0.3  # times the usual rate, added to every rate
 _FEW = 20  # patients, at which a condition is half rare
 _NEGLIGIBLE = 0.2  # a smaller logarithm of a ratio of rates is dropped
 _CELLS_AT_ONCE = 100_000
-# A slope falls with how many features a condition has, and rises with how little is known of it.
-_IF_WORDY = 1.15
-_LEAST_WORD_GAIN, _TYPICAL_RATE = 0.3, 0.05
+_TYPICAL_RATE = 0.05
 # A scale, and how its logarithm changes with the traits in `scales_of`.
 _SCALE, _IF_USUAL, _IF_PAIRED, _IF_BOUND, _IF_IMPLIED = 1.6, 0.05, 0.6, 0.7, 0.8
 
@@ -52,12 +51,8 @@ def weigh(cells: Cells, lenders: Lenders, recipe: Recipe) -> Weights:
     strays = (_STRAY + _STRAY_IF_RARE * rarities)[:, None]
     found = [Table(cells.vocabulary[:0], cells.groups[:0], scales[:0])]
     totals = np.full((2, len(strays)), 1e-9)
-    is_said = is_affirmed(cells.vocabulary)
-    is_pair = is_said & (words_of(cells.vocabulary)[0] > 0)
-    of_words = np.maximum(recipe.word + recipe.word_if_usual * log(cells.usual), _LEAST_WORD_GAIN)
-    gains = np.select(
-        [is_pair, is_said, is_past(cells.vocabulary)], [recipe.pair, of_words, recipe.past], 1
-    )
+    own, lent, against, if_typical, if_shown = _gains(cells.vocabulary, recipe)
+    shown = (cells.rows * len(strays) + cells.groups).astype(np.uint64)
     step = max(_CELLS_AT_ONCE // len(strays), 1)
     for first in range(0, len(scales), step):
         some = slice(first, first + step)
@@ -68,18 +63,42 @@ def weigh(cells: Cells, lenders: Lenders, recipe: Recipe) -> Weights:
         conditions, rows = np.nonzero(np.abs(ratios) > _NEGLIGIBLE)
         ratios, rises = ratios[conditions, rows], (rates - stray)[conditions, rows] + _TYPICAL_RATE
         rows += first
-        ratios *= gains[rows] * np.where(is_said[rows] & (ratios < 0), recipe.against, 1)
-        typical = log(rises / (background[rows] + _TYPICAL_RATE)) * is_pair[rows]
-        weights = (ratios + recipe.typical_pair * typical) * scales[rows]
-        found.append(Table(cells.vocabulary[rows], conditions, weights))
+        keys = (rows * len(strays) + conditions).astype(np.uint64)
+        is_shown = (rows_in(shown, keys) < len(shown)) & (ratios > 0)
+        ratios *= np.select([is_shown, ratios > 0], [own[rows], lent[rows]], against[rows])
+        ratios += if_typical[rows] * log(rises / (background[rows] + _TYPICAL_RATE))
+        ratios += if_shown[rows] * is_shown
+        found.append(Table(cells.vocabulary[rows], conditions, ratios * scales[rows]))
     for trait in cells.traits:
         ratios = ratios_of(trait, lenders.conditions, lenders.likeness)
         conditions, rows = np.nonzero(np.abs(ratios) > _NEGLIGIBLE / 2)
         found.append(
             Table(trait.features[rows], conditions, recipe.trait * ratios[conditions, rows])
         )
-    slopes = _IF_WORDY * log(totals[1] / totals[0]) + recipe.slope_if_rare * rarities
+    slopes = recipe.slope_if_wordy * log(totals[1] / totals[0]) + recipe.slope_if_rare * rarities
     return Weights(joined(found), scales, slopes)
+
+
+def _gains(features: Features, recipe: Recipe) -> Floats:
+    """A row for each of five of the recipe's gains, and a column for each feature."""
+    by_kind = [
+        (recipe.word, recipe.lent_word, recipe.word * recipe.against),
+        (recipe.pair, recipe.lent_pair, recipe.pair * recipe.against),
+        (recipe.past,) * 3,
+        (recipe.denied,) * 3,
+    ]
+    added = (recipe.typical_word, recipe.shown_word), (recipe.typical_pair, recipe.shown_pair)
+    is_pair = words_of(features)[0] > 0
+    kinds = np.select([is_affirmed(features), is_past(features)], [1 * is_pair, 2], 3)
+    gains: Floats = np.hstack([by_kind, [*added, (0, 0), (0, 0)]])[kinds].T
+    return gains
+
+
+def lift_of(cells: Cells) -> float:
+    """The mean logarithm of how much commoner a feature is in a condition that it marks out."""
+    rates = (cells.having / (cells.counted * cells.patients[cells.groups])).clip(max=1)
+    uses = cells.having * scales_of(cells)[cells.rows] * cells.are_marked
+    return total(uses * log(rates / cells.usual[cells.rows])) / max(total(uses), 1)
 
 
 def scales_of(cells: Cells) -> Floats:

@@ -144,5 +144,5 @@ def _fingerprint(index: Index, manifest: Manifest, floor: int) -> str:
     method += " values-1" * manifest.has_values
     identity = f"{method} {FORM_RULES} {rules_of(index.reading)} {manifest.digest} {floor}"
     # What follows the digest draws no lots, or the same notes would give a second draw to average.
-    variant = " capped-1" * (manifest.caps_patients and is_worth_fitting(index))
-    return hashlib.sha256(identity.encode()).hexdigest()[:32] + variant
+    variant = " capped-1" * manifest.caps_patients + " recipe-1" * manifest.sets_recipe
+    return hashlib.sha256(identity.encode()).hexdigest()[:32] + variant * is_worth_fitting(index)
