@@ -9,10 +9,13 @@ loop, and never repeats a question that was refused. Beside it:
     writes   another token's 5 confirmations a second, with corrections and erasures, and an order
     bridge   a muting, given or lifted as the load begins
     explain  one explanation after another
+
+With `+library`, the flood goes through the client library, and starts with no connections.
 """
 
 import argparse
 import asyncio
+import gc
 import os
 import random
 import statistics
@@ -71,7 +74,7 @@ def request(question):
 async def flood(rate, start_s):
     loop, url, free, replies = asyncio.get_running_loop(), urlsplit(profile.hubs[0]), deque(), []
     requests, connections = [request(case.question) for case in cases], []
-    for _ in range(options.connections):
+    for _ in range(options.connections // options.senders):
         _, each = await loop.create_connection(lambda: Connection(free, replies), *address(url))
         each.send(request(""), 0)  # shows the token, and is refused
         connections.append(each)
@@ -90,13 +93,35 @@ async def flood(rate, start_s):
     return [each for each in replies if each[0] >= start_s]
 
 
+async def flood_by_library(rate, start_s):
+    async def ask(due_s):
+        case = cases[random.randrange(HOT if random.random() < HOT_SHARE else len(cases))]
+        try:
+            outcome = await client.ask(case.question) and 200
+        except Refusal as refusal:
+            outcome = refusal.status
+        except Unreachable as failure:
+            outcome = str(failure).rpartition(": ")[2][:60]
+        replies.append((due_s, time.monotonic() - due_s, outcome))
+
+    due_s, replies = start_s - WARM_S, []
+    async with AsyncClient(replace(profile, hubs=profile.hubs[:1]), queues=False) as client:
+        async with asyncio.TaskGroup() as tasks:
+            while (due_s := due_s + random.expovariate(rate)) < start_s + options.seconds:
+                if due_s > time.monotonic() or random.random() < 1 / 8:
+                    await asyncio.sleep(max(due_s - time.monotonic(), 0))
+                tasks.create_task(ask(due_s))
+    return [each for each in replies if each[0] >= start_s or type(each[2]) is str]
+
+
 def address(url):
     return url.hostname, url.port
 
 
-def run_flood(rate, start_s):
-    os.sched_setaffinity(0, cores[:1])
-    return uvloop.run(flood(rate, start_s))
+def run_flood(send, rate, start_s):
+    os.sched_setaffinity(0, cores[: options.senders])
+    gc.freeze()
+    return uvloop.run(send(rate / options.senders, start_s))
 
 
 async def beside(kinds, start_s):
@@ -149,7 +174,7 @@ async def beside(kinds, start_s):
         await asyncio.sleep(start_s - WARM_S - time.monotonic())
         jobs = {"writes": [(0.2, confirm), (1.5, order)], "explain": [(0, explain)]}
         jobs["bridge"] = [(options.seconds + WARM_S, mute)]
-        await asyncio.gather(*(every(*job) for kind in kinds for job in jobs[kind]))
+        await asyncio.gather(*(every(*job) for kind in kinds for job in jobs.get(kind, ())))
         await asyncio.gather(*tasks)
     medians = (f"{k} {len(e)} in {1e3 * statistics.median(e):.0f} ms" for k, e in waits_s.items())
     return [*medians, *(f"{count} {kind}" for kind, count in failures.items())]
@@ -166,11 +191,14 @@ def hub_cpu_s(at_s):
 def offer(load):
     rate, *kinds = load.split("+")
     start_s, seconds = time.monotonic() + OPENING_S + WARM_S, options.seconds
-    with ProcessPoolExecutor(2, get_context("fork")) as processes:
-        flooding = processes.submit(run_flood, int(rate), start_s)
+    terms = flood_by_library if "library" in kinds else flood, int(rate), start_s
+    with ProcessPoolExecutor(options.senders + 1, get_context("fork")) as processes:
+        floods = [processes.submit(run_flood, *terms) for _ in range(options.senders)]
         others = processes.submit(run_beside, kinds, start_s)
         before_s, after_s = hub_cpu_s(start_s), hub_cpu_s(start_s + seconds)
-        replies, words = flooding.result(), others.result()
+        replies, words = [each for some in floods for each in some.result()], others.result()
+    lost = Counter(status for *_, status in replies if type(status) is str)
+    words += [f"{count} lost: {cause}" for cause, count in lost.items()]
     loop, hub = ((b - a) / seconds for a, b in zip(before_s, after_s, strict=True))
     waits_s = sorted(wait_s for _, wait_s, status in replies if status == 200) or [0]
     refused_s = [wait_s for _, wait_s, status in replies if status != 200] or [0]
@@ -193,6 +221,7 @@ parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
 parser.add_argument("cluster", type=Path)
 parser.add_argument("--loads", nargs="+", required=True, help="RATE, and then +KIND for each")
 parser.add_argument("--cores", type=int, default=1, help="of the flooded hub")
+parser.add_argument("--senders", type=int, default=1, help="processes, each with a core")
 parser.add_argument("--seconds", type=int, default=6)
 parser.add_argument("--connections", type=int, default=1_000)
 options = parser.parse_args()
@@ -202,8 +231,8 @@ cores = sorted(os.sched_getaffinity(0))
 with Cluster(options.cluster) as cluster:
     profile = read_profile(cluster.profile)
     cases = read_questions(cluster.workload / "heldout.jsonl").questions
-    flooded, *hubs = cluster.hubs
-    hubs_cores, others_cores = cores[1 : 1 + options.cores], cores[1 + options.cores :]
+    (flooded, *hubs), rest = cluster.hubs, cores[options.senders :]
+    hubs_cores, others_cores = rest[: options.cores], rest[options.cores :]
     for names, own_cores in ([flooded], hubs_cores), (hubs + cluster.nodes, others_cores):
         os.sched_setaffinity(0, own_cores)
         cluster.restart(*names, wait=False)

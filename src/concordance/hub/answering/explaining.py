@@ -22,9 +22,7 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
     """Applies the entry's epoch to its recorded replies. Refuses an entry that doesn't fit."""
     if entry.unproven and not entry.replies:
         raise HubRefusal("not_found", "it was refused as `not_proven`, so no node was asked")
-    record = (stored := await epochs.load(entry.epoch, entry.service)).record
-    earlier = [await epochs.load(each.number, entry.service) for each in record.bridged]
-    epoch = await epochs.tables.recall(stored, *earlier)
+    record = (epoch := await _epoch_of(epochs, entry)).record
     if epoch.summary.digest != entry.epoch_digest:
         raise HubRefusal("conflict", f"this replica's epoch {entry.epoch} has another digest")
     candidates = epoch.panel.choices(entry.candidates)
@@ -89,6 +87,14 @@ async def explain(epochs: Epochs, entry: AuditEntry) -> Explanation:
             texts[at] for at, _ in decision.kept if choices.named and at not in choices.named
         ],
     )
+
+
+async def _epoch_of(epochs: Epochs, entry: AuditEntry) -> PreparedEpoch:
+    if (served := epochs.served.get(entry.service)) and served.record.number == entry.epoch:
+        return served
+    stored = await epochs.load(entry.epoch, entry.service)
+    earlier = [await epochs.load(each.number, entry.service) for each in stored.record.bridged]
+    return await epochs.tables.recall(stored, *earlier)
 
 
 def _rule_of(entry: AuditEntry, epoch: PreparedEpoch) -> CohortRule:

@@ -71,6 +71,19 @@ def pending_of(lots: Iterable[Lot]) -> Iterator[Pending]:
     return ((lot.catalogue, each) for lot in lots for each in _decode_summaries(lot.summaries))
 
 
+def frames_in(data: bytes | memoryview) -> Iterator[tuple[int, bytes | int | None, Raw]]:
+    """Each frame's end and its pair, up to any zeros. It raises ValueError at one that is torn."""
+    offset, data = 0, memoryview(data)
+    while offset + _HEADER.size <= len(data):
+        length, checksum = _HEADER.unpack_from(data, offset)
+        if not length:
+            return
+        offset += _HEADER.size + length
+        if crc32(frame := data[offset - length : offset]) != checksum:
+            raise ValueError("a frame is torn or damaged")
+        yield offset, *_decode_frame(frame)
+
+
 class Frames:
     """Writes or reads one file, or one direction of a link, from its start.
 
@@ -92,15 +105,7 @@ class Frames:
 
     def lots_in(self, data: bytes | memoryview) -> Iterator[Lot]:
         """Reads up to the end, or to zeros. It raises ValueError at a frame that is torn."""
-        offset, data = 0, memoryview(data)
-        while offset + _HEADER.size <= len(data):
-            length, checksum = _HEADER.unpack_from(data, offset)
-            if not length:
-                return
-            offset += _HEADER.size + length
-            if crc32(frame := data[offset - length : offset]) != checksum:
-                raise ValueError("a frame is torn or damaged")
-            named, summaries = _decode_frame(frame)
+        for _, named, summaries in frames_in(data):
             if isinstance(named, bytes):
                 self._note(named)
             elif named is not None:

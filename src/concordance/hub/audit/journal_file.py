@@ -23,7 +23,7 @@ from concordance.wire.messages import AuditBlock
 log = logging.getLogger(__name__)
 
 FORMAT = b"concordance pending summaries 2\n"
-_READABLE = FORMAT, b"concordance pending summaries 1\n"  # which knows no catalogue by its number
+READABLE = FORMAT, b"concordance pending summaries 1\n"  # which knows no catalogue by its number
 _LEAST_STEP_BYTES, _MOST_STEP_BYTES = 128 << 10, 512 << 10  # a sync meanwhile waits for the zeros
 _LARGE_BYTES = 32 << 10  # a write of this size would gain less from zeros than they cost
 _LARGE_WRITES_AHEAD = 8
@@ -116,7 +116,7 @@ def read(path: Path) -> Iterator[Pending]:
 def lots_in(path: Path) -> Iterator[Lot]:
     """The same, still encoded."""
     try:
-        if (data := path.read_bytes()).startswith(_READABLE):
+        if (data := path.read_bytes()).startswith(READABLE):
             yield from Frames().lots_in(memoryview(data)[len(FORMAT) :])
     except FileNotFoundError:  # all that it held is stored
         pass

@@ -108,7 +108,7 @@ class _Found(NamedTuple):
 
 
 def _fullest(
-    copies: Iterable[_Found], names: Callable[[int], list[Candidate]]
+    copies: Iterable[_Found], names: Callable[[int], list[Candidate]], times_ms: range
 ) -> dict[tuple[int, str], tuple[StoredSummary, int]]:
     """One summary of each answer, with its volume, by time and id. Every replica picks the same.
 
@@ -124,7 +124,7 @@ def _fullest(
 
     found: dict[tuple[int, str], tuple[StoredSummary, int]] = {}
     for each in copies:
-        for summary in each.summaries:
+        for summary in (e for e in each.summaries if e.time_ms in times_ms):
             key, copy = (summary.time_ms, summary.answer_id), (summary, each.volume)
             found[key] = max(found[key], copy, key=fullness) if key in found else copy
     return {key: copy for key, copy in found.items() if not copy[0].is_withdrawal}
@@ -372,9 +372,8 @@ class SummaryStore:
                 return AuditPage(found, second * 1000)
             copies = list(same)
             items += sum(each.items for each in copies)
-            for (time_ms, _), (summary, volume) in sorted(_fullest(copies, names).items()):
-                if not since_ms <= time_ms < until_ms:
-                    continue
+            fullest = _fullest(copies, names, range(since_ms, until_ms))
+            for (time_ms, _), (summary, volume) in sorted(fullest.items()):
                 if items >= _PAGE_ITEMS and time_ms > last_ms:
                     return AuditPage(found, time_ms)
                 items, last_ms = items + 1, time_ms
@@ -397,7 +396,8 @@ class SummaryStore:
 
         It adds to `seen` the volume and number of each block that it reads.
         """
-        sought = hashed or (caller or "").encode()  # which is far quicker than decoding a block
+        moment = msgspec.msgpack.encode(since_ms) if until_ms == since_ms + 1 else b""
+        sought = hashed or moment or (caller or "").encode()  # far quicker than decoding a block
 
         def in_tails() -> Iterator[_Found]:
             for block in self._between(since_ms, until_ms):
@@ -481,8 +481,10 @@ class SummaryStore:
 
     def counts_to(self, summary: AuditSummary) -> Counts:
         """The blocks up to one that holds this summary, or none if none does."""
+        sought = summary.answer_id.encode()
         for block in self._between(summary.time_ms, summary.time_ms + 1):
-            if any(each.answer_id == summary.answer_id for each in summaries_in(block)):
+            some = summaries_in(block) if sought in zlib.decompress(block.data) else ()
+            if any(each.answer_id == summary.answer_id for each in some):
                 return {block.volume: block.number + 1}
         for segment in self.segments:
             if segment.earliest_s <= summary.time_ms // 1000 <= segment.latest_s:
