@@ -6,6 +6,8 @@ import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from concordance.hub.ledger.callers.tokens import TOKEN_KINDS
+from concordance.hub.ledger.holds import granting
 from concordance.hub.ledger.order_pages import OrderPages
 from concordance.hub.ledger.pins import OrderPins
 from concordance.hub.ledger.standing import StandingOrders
@@ -134,3 +136,14 @@ def test_no_pruning_and_no_part_of_the_ledger_comes_back():
 def test_the_stored_sample_opens():
     assert (hub := Hub()).pages.take((SAMPLES / "order-page-1").read_bytes())
     assert hub.orders.entries == members(2)
+
+
+def test_all_the_keys_of_one_order_cost_a_node_one_page():
+    (hub := Hub(members(2_000))).link(node := Memory("test"))
+    for name in "ann", "bob", "eve":
+        before = set(node.names)
+        hub.orders.merge(
+            {key: Order(2, "") for key in granting({kind + name: "" for kind in TOKEN_KINDS}, 1)}
+        )
+        hub.link(node)
+        assert len({*node.names} - before) == 1

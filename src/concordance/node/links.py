@@ -342,7 +342,7 @@ class HubLinks:
 
     def _waits_for_disk(self, activation: Activation | None) -> bool:
         """An activation is stored before it is pinned, since any reply in its epoch echoes it."""
-        if activation is self._pin.activation:
+        if activation == self._pin.activation:
             return False
         if activation and not verify(activation, self._consortium, self._former):
             raise Violation("announced an activation that this consortium did not sign")

@@ -5,7 +5,8 @@ since an answering-only hub has that secret and must not be able to make up an o
 orders always give the same pages, so a replica knows its own after a restart.
 
 Keys are spread over *buckets*, of a page or more each, so that a change costs a node only a few
-kilobytes. Pages merge into a map as any replica's orders do, in any order and however old they are.
+kilobytes. One order writes several keys that end in the same name, and those share a bucket. Pages
+merge into a map as any replica's orders do, in any order and however old they are.
 
 So a page of orders shows nothing about those that it lacks: a restored replica may have just made
 it. Only a page with no orders, the *proof*, says that nodes once kept all that they had seen.
@@ -144,7 +145,7 @@ class OrderPages:
             self._buckets, self._pages = [set() for _ in range(count)], [{}] * count
             changed, stale = self._keys, set(range(count))
         for key in changed:
-            self._buckets[at := zlib.crc32(key.encode()) % count].add(key)
+            self._buckets[at := zlib.crc32(key.rpartition("/")[2].encode()) % count].add(key)
             stale.add(at)
         for at in stale:
             pages = map(self._seal, _in_pages(self._pieces(self._buckets[at])))
