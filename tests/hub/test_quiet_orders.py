@@ -1,11 +1,13 @@
 """Each order brings many pins and reports. They must wake only those who wait for them."""
 
 import asyncio
+from functools import partial
+from unittest import mock
 
 from msgspec.structs import replace
 
 from concordance.wire.messages import Order, OrdersPin
-from tests.hub.benches import NAMES, make_bench
+from tests.hub.benches import NAMES, make_bench, until
 
 PIN = OrdersPin(b"", 0, 0, True)
 
@@ -57,3 +59,22 @@ def test_a_step_of_the_replicas_exchange_wakes_nobody_who_waits_for_links(tmp_pa
         assert await wakes(lambda: orders.merge({"member/a": Order(1, "")})) == [True, True]
 
     asyncio.run(run())
+
+
+def test_marks_share_an_announcement_unless_a_probe_takes_them_at_once(tmp_path):
+    async def run():
+        links, wakes = await running(tmp_path)
+        await wakes(tuple)
+        told = []
+        links._announce_to = lambda _: told.append(links._orders.mark)
+        for mark in b"1", b"2":
+            await wakes(partial(links._orders.raise_mark, mark))
+        await wakes(links.pins.start_probe)
+        assert told == [b"2"]
+        for mark in b"3", b"4":
+            await wakes(partial(links._orders.raise_mark, mark))
+        await until(lambda: told[-1] == b"4")
+        assert told == [b"2", b"4"]
+
+    with mock.patch("concordance.hub.nodes.links._MARKS_GATHER_S", 1):
+        asyncio.run(run())

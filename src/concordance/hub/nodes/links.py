@@ -66,6 +66,9 @@ _TAKEOVERS, _TAKEOVER_EVERY_S = 3, 600.0
 _COPY_REMEMBERED_S = 60.0
 _MOST_UNOPENED = 2  # links of one peer that have yet to say hello: its node's, and `doctor`'s
 _ORDERS_S = 0.5
+# An order raises the mark several times at every hub, and each node stores and echoes each that it
+# is told of. Only the mark that goes with a probe is waited for, so any other may wait for more.
+_MARKS_GATHER_S, _TIMERS_EARLY_S = 0.25, 0.002
 _RETURN_S = 0.7  # a little longer than a node waits between attempts to dial
 
 _CLOCKS_AGREE_S = 5  # less may be only the delay of a node's message
@@ -185,9 +188,15 @@ class NodeLinks:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
         pins, orders, told, known, could_ask = self.pins, self._orders, None, None, False
         checked: object = None  # every node's pin is news, and few of those bring an order
+        last_mark, due_s = b"", None
         while True:
-            before, knew = told, known
-            told = pins.announcement, pins.notes, self.quarantined, self.addresses
+            before, knew, now_s = told, known, time.monotonic()
+            may_vouch, mark, probe = pins.announcement
+            told = may_vouch, probe, pins.notes, self.quarantined, self.addresses
+            if mark != last_mark:
+                last_mark, due_s = mark, due_s or now_s + _MARKS_GATHER_S
+                for name in self.by_name:  # whom another hub may tell sooner
+                    self.meters[name].expect_news()
             # Most changes are only steps of the replicas' exchange, which nothing here rests on.
             replicas = self._consortium, self._former, pins.is_replica_away()
             known = len(orders.log), orders.mark, pins.news, pins.may_ask, replicas
@@ -197,11 +206,12 @@ class NodeLinks:
                         link.channel.close(REVOKED)
             if known != knew:
                 self.changes.notify()
-            if told != before:
+            if told != before or (due_s is not None and due_s <= now_s + _TIMERS_EARLY_S):
+                due_s = None
                 self._announce_to_all()
             if pins.may_ask and not could_ask:  # the links are of use only from now
                 could_ask, self._last_opened_s = True, time.monotonic()
-            await orders.changes.next()
+            await orders.changes.next(due_s and due_s - now_s)
 
     def follow(self, consortium: Consortium, former: tuple[SigningKey, ...]) -> None:
         """Takes the replicas' keys."""
