@@ -292,8 +292,8 @@ def entries_between(folder: Path, times_ms: range) -> Iterator[AuditEntry]:
     """In no order, and perhaps twice. The journal is read first, since entries leave it."""
     for path in journal_file.journal_files(folder):
         yield from (_decode(each.entry) for each in glimpses_between(path, times_ms) if each.entry)
-    # The likeliest files are those that began nearest to then, but clocks can jump.
-    for path in sorted(files_in(folder), key=lambda e: abs(int(e.stem) // 1000 - times_ms[0])):
+    # The likeliest file is the last to start before then, but clocks can jump.
+    for path in sorted(files_in(folder), key=lambda e: (times_ms[0] - _first_ms(e)) % (1 << 64)):
         with suppress(FileNotFoundError):  # it has just been deleted
             span = _span_of(path, (status := path.stat()).st_size, status.st_mtime_ns)
             if span.start < times_ms.stop and times_ms.start < span.stop:
