@@ -13,8 +13,11 @@ import asyncio
 import time
 from contextlib import suppress
 
-from concordance.client.errors import NotSent, Unreachable
+from msgspec.structs import replace
+
+from concordance.client.errors import NotSent, Overloaded, Unreachable
 from concordance.client.transport import Reply, Request, Transport
+from concordance.wire.api import STATUSES, TURNED_AWAY, Problem
 
 _PROBE = Request("GET", "/health/live")
 _FIRST_QUIET_S = 0.02  # how long a hub may say nothing before it is probed
@@ -28,6 +31,14 @@ _RECONNECT_AFTER_S = 0.05
 _OUTCOMES_REMEMBERED = 16
 _FULL_SHARE = 0.25  # of those. Passing questions on to hubs that refuse less adds at most a third.
 _FULL_FOR_S = 0.25
+_TURNED_AWAY = Problem(
+    "urn:concordance:problem:overloaded",
+    "Overloaded",
+    STATUSES["overloaded"],
+    "overloaded",
+    TURNED_AWAY,
+    retry_after_s=1,
+)
 
 
 class WatchedHub:
@@ -37,7 +48,7 @@ class WatchedHub:
         self.url = url.rstrip("/")
         self._transport = transport
         self._round_trip_s = _FIRST_ROUND_TRIP_S
-        self._replies = 0
+        self._replies, self._replied_s = 0, 0.0
         self._silent_since_s: float | None = None
         self._demoted_until_s = 0.0
         self._refused_share, self._refused_s = 0.0, 0.0  # as `overloaded`, and when it last did
@@ -95,6 +106,12 @@ class WatchedHub:
             if time.monotonic() < until_s:
                 raise NotSent(cause)
             return await self._send(request)
+        except NotSent:
+            # Over TLS, a hub with no time for a connection can only close it.
+            is_alive = time.monotonic() < self._replied_s + _FULL_FOR_S
+            if request.question_id and self.is_full and is_alive:
+                raise Overloaded(replace(_TURNED_AWAY)) from None
+            raise
         finally:
             self._callers.discard(wake)
 
@@ -114,7 +131,7 @@ class WatchedHub:
             raise
         if not self._replies:
             self._round_trip_s = min(self._round_trip_s, time.monotonic() - started_s)
-        self._replies += 1
+        self._replies, self._replied_s = self._replies + 1, time.monotonic()
         self._silent_since_s, self._not_sent = None, ("", 0.0)
         self._unblock()
         return reply
