@@ -105,12 +105,12 @@ async def flood_by_library(rate, start_s):
         replies.append((due_s, time.monotonic() - due_s, outcome))
 
     due_s, replies = start_s - WARM_S, []
-    async with AsyncClient(replace(profile, hubs=profile.hubs[:1]), queues=False) as client:
-        async with asyncio.TaskGroup() as tasks:
-            while (due_s := due_s + random.expovariate(rate)) < start_s + options.seconds:
-                if due_s > time.monotonic() or random.random() < 1 / 8:
-                    await asyncio.sleep(max(due_s - time.monotonic(), 0))
-                tasks.create_task(ask(due_s))
+    client = AsyncClient(replace(profile, hubs=profile.hubs[:1]), queues=False)
+    async with client, asyncio.TaskGroup() as tasks:
+        while (due_s := due_s + random.expovariate(rate)) < start_s + options.seconds:
+            if due_s > time.monotonic() or random.random() < 1 / 8:
+                await asyncio.sleep(max(due_s - time.monotonic(), 0))
+            tasks.create_task(ask(due_s))
     return [each for each in replies if each[0] >= start_s or type(each[2]) is str]
 
 
