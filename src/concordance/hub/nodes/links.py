@@ -186,7 +186,9 @@ class NodeLinks:
 
     async def run(self) -> None:
         """Obey the standing orders, and tell the nodes where they stand, until cancelled."""
-        pins, orders, told, known, could_ask = self.pins, self._orders, None, None, False
+        pins, orders, could_ask = self.pins, self._orders, False
+        told: object = None
+        known: object = None
         checked: object = None  # every node's pin is news, and few of those bring an order
         last_mark, due_s = b"", None
         while True:
