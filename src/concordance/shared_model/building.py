@@ -9,7 +9,7 @@ more for the hardest teaching cases than honest ones usually do. journal/shared-
 measurements that set its numbers.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -84,18 +84,25 @@ def build(
     def lesson_of(some: Integers, alike: Alike) -> Lesson:
         return Lesson(Pool([given[e] for e in some], budget, alike), names, questions, answers)
 
-    kept = _helpful(lesson_of(seats, STRICT))
-    # The words of the dropped tables go too.
-    best = _likeliest(lambda e: Trial(lesson_of(seats[kept], e), np.arange(len(kept)), START))
+    def trial_of(alike: Alike) -> Trial:
+        """The words of the dropped tables go too."""
+        return Trial(lesson_of(seats[kept], alike), np.arange(len(kept)), START)
+
+    # It holds one trial at a time, since each may take gigabytes.
+    search = _helpful(lesson_of(seats, STRICT))
+    kept = search.nodes
+    strict_loss = search.cost if len(kept) == len(seats) else trial_of(STRICT).loss
+    if (best := trial_of(LOOSE)).loss >= strict_loss:
+        del best
+        best = trial_of(STRICT)
     if may_recall and len(answers) >= FEWEST_FOR_A_CONDITION * len(catalogue):
         recall = recall_of(questions, answers, names.keys, names.weights)
         lesson = Lesson(best.lesson.pool, names, questions, answers, recall)
         if (trial := Trial(lesson, best.nodes, best.weights)).loss < _WORTH_RECALLING * best.loss:
             best = trial
     dropped, recalls = np.delete(seats, kept).tolist(), bool(len(best.lesson.recall.keys))
-    return Built(
-        best.frozen(catalogue.digest), dropped, malformed, _margin(best), best.ceilings(), recalls
-    )
+    encoded = best.frozen(catalogue.digest)
+    return Built(encoded, dropped, malformed, _margin(best), best.ceilings(), recalls)
 
 
 class Lesson:
@@ -169,22 +176,14 @@ class Trial:
         return helped
 
 
-def _likeliest(trial_of: Callable[[Alike], Trial]) -> Trial:
-    """It holds one at a time, since each may take gigabytes. Blurred tables do better loosely."""
-    strict = trial_of(STRICT).loss
-    if (loose := trial_of(LOOSE)).loss < strict:
-        return loose
-    del loose
-    return trial_of(STRICT)
-
-
 def _margin(trial: Trial) -> int:
-    """For a trial of all of its lesson's tables."""
+    """For a trial of all of its lesson's tables, which gives up its rates to make room."""
     pool, answers = trial.lesson.pool, trial.lesson.answers
     if not (len(answers) and pool.budget):
         return 0
     backing = Backing(pool, trial.rates, trial.weights, trial.lesson.asked, answers)
     suspects = leaned_on(backing, trial.logs, answers, pool.budget)
+    del trial.rates, trial.evidence
     without = Trial(trial.lesson, np.delete(trial.nodes, suspects), trial.weights)
     before, after = (hardest(e.logs[np.arange(len(answers)), answers]) for e in (trial, without))
     return round(PER_NAT * _MARGIN_TIMES * max(float(before - after) - _USUAL_LEANING, 0))
@@ -197,10 +196,8 @@ class _Round(NamedTuple):
     weights: Weights
 
 
-def _helpful(lesson: Lesson) -> Integers:
+def _helpful(lesson: Lesson) -> _Round:
     count, budget = len(lesson.pool.parts), lesson.pool.budget
-    if not (len(lesson.answers) and budget):
-        return np.arange(count)
 
     def tried(nodes: Integers, start: Weights) -> _Round:
         trial = Trial(lesson, np.sort(nodes), start)
@@ -208,6 +205,8 @@ def _helpful(lesson: Lesson) -> Integers:
         return _Round(cost, trial.nodes, trial.helpfulness(), trial.weights)
 
     best = last = tried(np.arange(count), START)
+    if not (len(lesson.answers) and budget):
+        return best
     step = -(-budget // _ROUNDS)
     for _ in range(min(_ROUNDS + _SPARE_ROUNDS, (count - budget - 1) // step)):
         last = tried(last.nodes[last.helped[last.nodes].argsort()[step:]], last.weights)
@@ -220,4 +219,4 @@ def _helpful(lesson: Lesson) -> Integers:
         if (last := tried(np.append(best.nodes, back), best.weights)).cost >= best.cost:
             break
         best = last
-    return best.nodes
+    return best

@@ -32,8 +32,8 @@ class Backing:
         self._own = rates.own[rows, places]
         exposure = rates.worth((rows, places)) / self._own
         self._stray = stray_of(rates)[rows, 0]
-        cells = (rows * pool.shape[1] + places).astype(np.int32)
-        self._having = np.array([each.at(cells) for each in pool.parts]) / (self._own * exposure)
+        cells, zeros = rows * pool.shape[1] + places, np.zeros(rates.own.size, _F)
+        self._having = np.array([e.at(cells, zeros) for e in pool.parts]) / (self._own * exposure)
         seen = (1 - pool.borrowed / exposure).clip(0) / rates.counted[places].clip(1e-9)
         self._exposed = pool.counted[:, places] * seen
 

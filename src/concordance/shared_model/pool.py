@@ -10,6 +10,7 @@ counts toward the whole, so one that few hospitals know leans more on its look-a
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -41,21 +42,22 @@ def share_shown(means: Floats, bars: Floats, floors: Floats | float) -> Floats:
 def _by_kind(table: Table) -> tuple[Integers, Floats]:
     """For each cell, its kind times the conditions and its condition, and then its count."""
     kinds = np.where(table.features.words[:, 0] >= ALONE, _KINDS - 1, table.features.kinds)
-    groups = kinds.astype(np.int64)[table.rows] * len(table.counted) + table.conditions
-    return groups, np.minimum(table.having, table.counted[table.conditions]).astype(np.float32)
+    groups = (kinds.astype(np.int64) * len(table.counted)).take(table.rows) + table.conditions
+    having = table.having.astype(np.float32)
+    return groups, np.minimum(having, table.counted.astype(np.float32).take(table.conditions))
 
 
 class Part(NamedTuple):
-    """One node's cells, each once, rising."""
+    """One node's cells. One comes again for each further wording that the node has."""
 
     cells: NDArray[np.int32]  # its row times the conditions, and its condition
     having: Floats
 
-    def at(self, cells: NDArray[np.int32]) -> Floats:
-        """Its counts in these."""
-        places = self.cells.searchsorted(cells)
-        found: Floats = np.append(self.having, np.float32(0))[places]
-        found[np.append(self.cells, -1)[places] != cells] = 0
+    def at(self, cells: np.ndarray, zeros: Floats) -> Floats:
+        """Its sums in these. `zeros` has room for every cell, and is left as it was."""
+        np.add.at(zeros, self.cells, self.having)
+        found: Floats = zeros.take(cells)
+        zeros[self.cells] = 0
         return found
 
 
@@ -82,7 +84,8 @@ class Pool:
         self.vocabulary = vocabulary_of(tables, having, self.counted.sum(axis=0), budget, alike)
         self.shape = len(self.vocabulary.heads), self.counted.shape[1]
         rows = [self.vocabulary.rows_for(each) for each in tables]
-        self.parts = list(map(self._part, tables, rows, having(), self.counted))
+        zeros = repeat(np.zeros(self.shape, np.float32).ravel())
+        self.parts = list(map(self._part, tables, rows, having(), self.counted, zeros))
         self.usual, self.focus = self._usage(tables, rows)
 
     def sums(self, nodes: Integers) -> Floats:
@@ -137,14 +140,16 @@ class Pool:
         )
         return shares
 
-    def _part(self, table: Table, rows: Integers, having: Floats, counted: Floats) -> Part:
-        cells = (rows * self.shape[1]).take(table.rows) + table.conditions
-        # Sorting each cell with its count's bits is several times quicker than sorting indirectly.
-        both = np.sort((cells << 32 | having.view(np.uint32))[cells >= 0])
-        firsts = np.flatnonzero(np.diff(both >> 32, prepend=-1))
-        sums = np.add.reduceat(both.astype(np.uint32).view(np.float32), firsts)
-        distinct = (both[firsts] >> 32).astype(np.int32)
-        return Part(distinct, np.minimum(sums, counted.take(distinct % self.shape[1])))
+    def _part(
+        self, table: Table, rows: Integers, having: Floats, counted: Floats, zeros: Floats
+    ) -> Part:
+        """However many wordings it has, a cell has no more than its row's patients."""
+        cells = (rows * self.shape[1]).astype(np.int32).take(table.rows) + table.conditions
+        is_joined = (np.bincount(rows + 1)[rows + 1] > 1) & (rows >= 0)
+        some = np.flatnonzero(is_joined.take(table.rows))
+        sums = Part(cells[some], having[some]).at(cells[some], zeros)
+        having[some] *= (counted[table.conditions[some]] / sums.clip(1e-9)).clip(max=1)
+        return Part(cells[cells >= 0].astype(np.int32, copy=False), having[cells >= 0])
 
     def _usage(self, tables: Sequence[Table], rows: list[Integers]) -> tuple[Floats, Floats]:
         """For each row, the share of cases that have it, and of those that share their wording."""

@@ -35,6 +35,7 @@ _ENOUGH = 100  # patients, for a frame to count in full
 _SURE_FRAMES = 0.5  # added to a swap's, so that little is allowed for where there are few
 _LONGEST_PART, _MOST_IN_FRAME, _MOST_SWAPS_IN_TURN, _MOST_COMPARED = 3, 300, 6, 10_000
 _MOST_COSINES, _COSINES_FOR_A_FRAME = 20_000_000, 100  # honest tables have needed a third of that
+_PHRASES_AT_ONCE = 2_000  # each may have 42 parts
 # Each way to choose a part among a phrase's words, from the shortest, which has none.
 _PARTS = np.array(
     [
@@ -65,7 +66,9 @@ def is_said_phrase(wordings: Features) -> np.ndarray:
 def meanings_of(wordings: Features, said: Integers, halves: Floats, alike: Alike) -> Keys:
     """A key for each wording, which synonyms share. `halves` has two rows for each `said` one."""
     is_phrase = (wordings.kinds & IS_WORD == 0) & (wordings.words[:, 0] < ALONE)
-    keys = _key(_swapped(wordings.words, *_swaps(wordings.words[said], halves, alike)))
+    swaps = _swaps(wordings.words[said], halves, alike)
+    lots = np.array_split(wordings.words, len(is_phrase) // _PHRASES_AT_ONCE + 1)
+    keys = np.concatenate([_key(_swapped(each, *swaps)) for each in lots])
     distinct, rows = np.unique(keys[said], return_inverse=True)
     joined = np.zeros((len(distinct), *halves.shape[1:]), np.float32)
     for row, each in zip(rows.tolist(), halves, strict=True):
