@@ -97,3 +97,14 @@ def test_a_guide_is_frozen_after_a_showing_by_a_hub_whose_clock_is_ahead(tmp_pat
 
     frozen_ms, shown_ms = asyncio.run(freeze_and_show())
     assert ahead_ms < frozen_ms <= shown_ms
+
+
+def test_a_guide_is_copied_no_more_for_five_hubs_than_for_one(tmp_path):
+    """The copies are made in one turn of the loop, and a guide may have 50 MB."""
+    peers = SimpleNamespace(channels=dict.fromkeys("abcde"))
+    shown = ShownCases(tmp_path, b"secret", peers)
+    shown._outboxes = {each: asyncio.Queue() for each in peers.channels}
+    shown.hold("", replace(shown_file.read(SAMPLE)[1].guide, model=bytes(1 << 20)))
+    sent = [[box.get_nowait() for _ in range(box.qsize())] for box in shown._outboxes.values()]
+    assert all(sum(len(each.piece) for each in some) > 1 << 20 for some in sent)
+    assert len({id(each.piece) for some in sent for each in some}) == len(sent[0])

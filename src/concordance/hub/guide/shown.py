@@ -16,8 +16,9 @@ import hmac
 import logging
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import msgspec
@@ -155,7 +156,7 @@ class ShownCases:
         self._take(np.frombuffer(message.showings, SHOWING), unsaved, peer)
         if message.checksum:
             if message.checksum != self._checksum():
-                self._send(peer, self._showings, self._unsaved)
+                self._send([peer], self._showings, self._unsaved)
             self._compared.add(peer)
             if self._round:
                 self._post(peer, Shown(round=self._round))
@@ -207,16 +208,19 @@ class ShownCases:
             self._showings = shown_file.joined(self._showings, news)
             self._revision += 1
             self._changes.notify()
-            for peer in self._peers.channels.keys() - {sender}:
-                self._send(peer, news, unsaved if is_later else Unsaved())
+            others = self._peers.channels.keys() - {sender}
+            self._send(others, news, unsaved if is_later else Unsaved())
 
-    def _send(self, peer: str, showings: Showings, unsaved: Unsaved) -> None:
-        for first in range(0, len(showings), _IN_A_PAGE):
-            self._post(peer, Shown(showings[first : first + _IN_A_PAGE].tobytes()))
-        encoded = msgspec.msgpack.encode(unsaved) if unsaved.time_ms else b""
+    def _send(self, peers: Collection[str], showings: Showings, unsaved: Unsaved) -> None:
+        """They share the messages, since each copy of a large guide would hold the loop."""
+        firsts = range(0, len(showings), _IN_A_PAGE)
+        messages = [Shown(showings[first : first + _IN_A_PAGE].tobytes()) for first in firsts]
+        encoded = msgspec.msgpack.encode(unsaved) if unsaved.time_ms and peers else b""
         for offset in range(0, len(encoded), _PIECE_BYTES):
             piece = encoded[offset : offset + _PIECE_BYTES]
-            self._post(peer, Shown(piece=piece, offset=offset, total=len(encoded)))
+            messages.append(Shown(piece=piece, offset=offset, total=len(encoded)))
+        for peer, message in product(peers, messages):
+            self._post(peer, message)
 
     def _checksum(self) -> bytes:
         return hashlib.sha256(self._showings.tobytes() + b"%d" % self._unsaved.time_ms).digest()
