@@ -229,6 +229,19 @@ async def test_a_calibration_goes_to_a_running_hub_that_votes(client, three):
 
 
 @with_hubs
+async def test_a_write_goes_to_a_hub_with_a_slow_disk_only_if_no_other_votes(client, three):
+    for each in three:
+        each.reply, each.status = api.CalibrationReport(outcome="acknowledged", epoch=4), status()
+        each.status.alerts = ["disk_slow: a write takes hub 900 ms"] * (each is not three[2])
+    for _ in range(3):
+        await client.calibrate(api.CalibrationRequest())
+    assert calls(three) == [0, 0, 3]
+    three[1].status = three[2].status = status(voting=False)
+    await client.calibrate(api.CalibrationRequest())
+    assert calls(three) == [1, 0, 3]
+
+
+@with_hubs
 async def test_a_calibration_whose_hub_pauses_fails_and_is_not_sent_again(client, three, impatient):
     for each in three:
 

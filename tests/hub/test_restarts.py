@@ -16,6 +16,7 @@ from concordance.hub.nodes import drift
 from concordance.hub.nodes.catches import Rows
 from concordance.hub.nodes.drift import DRIFTED, DriftCheck, replay_key
 from concordance.hub.nodes.links import UNCHECKED
+from concordance.hub.nodes.replays import Sweep
 from concordance.lab.cluster.cluster import Cluster
 from concordance.lab.cluster.layout import Recipe
 from concordance.lab.synth.workload import write_workload
@@ -140,3 +141,13 @@ def test_a_row_keeps_its_stored_name_and_naming_all_reads_each_trimmed_case_once
         row = [each.replies[seat] if each.replies else each.levels[seat] for each in cases]
         named = member.fingerprint, [each.asked.as_read for each in whole.cutoff], row
         assert names[seat] == hashlib.sha256(msgspec.msgpack.encode(named)).digest()[:16]
+
+
+@pytest.mark.parametrize(
+    "is_in_use, took_s, width", [(True, 0.3, 4), (False, 0.3, 64), (False, 0.4, 4)]
+)
+def test_delays_narrow_a_sweep_only_near_its_deadline_or_beside_answers(is_in_use, took_s, width):
+    sweep = Sweep()
+    for each_s in 0.01, *[took_s] * 6:
+        sweep.pace(each_s, 1.5, is_whole=True, is_in_use=is_in_use)
+    assert sweep.width == width

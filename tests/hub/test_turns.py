@@ -7,18 +7,21 @@ import asyncio
 import time
 from types import SimpleNamespace
 from typing import get_args
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from concordance.epoch import shapes
+from concordance.hub.nodes import fanout
 from concordance.hub.nodes.drift import DriftCheck
+from concordance.hub.nodes.outcome import Panel
 from concordance.reading.questions import READER
 from concordance.wire import messages as m
 from concordance.wire import turns
 from concordance.wire.channel import DEAD_TICKS, QUIET_TICKS
 from concordance.wire.meter import RESPONSES, UNASKED, Meters
-from tests.hub.benches import make_bench, until
+from tests.hub.benches import NAMES, make_bench, until
 from tests.hub.test_drift import faithful, make_epoch
 from tests.hub.test_metering import PIN, dial, say
 from tests.wire.test_channel import CERTIFICATE, Ends
@@ -252,4 +255,19 @@ def test_each_case_is_read_once_for_all_restarted_plug_ins_and_none_pays_for_tha
         assert not bench.links.meters["a"].errands.is_spent
 
     monkeypatch.setattr(shapes, "read_question", billed)
+    asyncio.run(main())
+
+
+def test_questions_that_too_few_nodes_could_answer_hold_back_no_errand(tmp_path):
+    async def main():
+        bench, panel = make_bench(tmp_path), Panel(1, NAMES, ["fingerprint"] * 4, 1, 400)
+        for name in NAMES[:2]:
+            bench.connect(name)
+        await bench.fanout.ask(panel, "q", ["a"])
+        assert bench.fanout.is_idle()
+        bench.connect(NAMES[2])
+        with patch.object(fanout, "_IDLE_S", 3_600), patch.object(bench.fanout, "_live_s", -1e9):
+            await bench.fanout.ask(panel, "q", ["a"])
+            assert not bench.fanout.is_idle()
+
     asyncio.run(main())

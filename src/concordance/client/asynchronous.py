@@ -857,10 +857,11 @@ def _with_query(request: Request, query: str) -> Request:
 
 
 def _lack_of(status: api.Status) -> int:
-    """Zero if the hub votes, and reaches a majority and enough nodes. The nodes matter least."""
+    """Zero if the hub votes, and reaches a majority and enough nodes. A slow disk matters least."""
     has_majority = 2 * sum(replica.connected for replica in status.replicas) > len(status.replicas)
     has_nodes = status.epoch is None or status.budget_in_use <= status.epoch.budget
-    return 2 * (not (status.voting and has_majority)) + (not has_nodes)
+    is_slow = any(each.startswith("disk_slow:") for each in status.alerts)
+    return 4 * (not (status.voting and has_majority)) + 2 * (not has_nodes) + is_slow
 
 
 def _segment(name: str) -> str:

@@ -143,7 +143,8 @@ class LinkListener:
             return False
         with suppress(TimeoutError):
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S), self._lines[host], self._turn:
-                await asyncio.sleep(self._begun.wait_s(now()))
+                if wait_s := self._begun.wait_s(now()):  # each turn of a starting hub is long
+                    await asyncio.sleep(wait_s)
                 self._begun.spend(now())
                 return True
         return False

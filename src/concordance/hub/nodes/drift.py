@@ -486,7 +486,8 @@ class DriftCheck:
         replies = await self._replay(subject, seat, probes)
         given = [(p, each) for p, each in zip(probes, replies, strict=True) if each is not None]
         took_s, name = time.monotonic() - sent_s, link.channel.peer.name
-        sweep.pace(took_s, subject.deadline_ms / 1000, is_whole=None not in replies)
+        is_whole, is_in_use = None not in replies, None in link.verdicts.values()
+        sweep.pace(took_s, subject.deadline_ms / 1000, is_whole=is_whole, is_in_use=is_in_use)
         whole = sum(bool(probe.replies) for probe, _ in given)
         subject.repeated[link] = subject.repeated.get(link, 0) + whole
         if is_shared and given and self._links.by_name.get(name) is link:

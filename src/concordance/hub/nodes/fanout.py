@@ -191,7 +191,7 @@ class Fanout:
         return Aside(asking.settled, replies, asking.question)
 
     def is_idle(self) -> bool:
-        """Whether no live question has been sent lately."""
+        """Whether no live question has lately been sent to enough nodes for an answer."""
         return time.monotonic() - self._live_s > _IDLE_S
 
     def usual_waits_s(self, service: str) -> dict[str, float]:
@@ -214,7 +214,8 @@ class Fanout:
             if panel.epoch >= CALIBRATION:  # a replay goes to one node
                 self._batching.note_sent(time.monotonic(), len(links))
             if panel.epoch > 0:
-                self._live_s = time.monotonic()
+                if len(links) >= panel.quorum:
+                    self._live_s = time.monotonic()
                 self.admission.keep_reports_of(links, panel.muted)
                 self._callers.tell_if_due()
             states = [NodeState.PENDING] * len(panel.names)

@@ -19,6 +19,7 @@ _OUTLIERS = 2  # of a node's failed cases, that it need not repeat however few t
 _MOST_SILENCES = 3
 PROBES, _MOST_PROBES = 4, 64  # at once
 _QUEUEING_SHARE = 1 / 32  # of a replay's deadline. Other hubs may be asking live questions.
+_IDLE_SHARE = 1 / 4  # likewise, if they can't be
 
 Cases = list[ScoredQuestion]
 
@@ -34,11 +35,16 @@ class Sweep:
         self._quickest_s = math.inf
         self._silences = Counter[int]()
 
-    def pace(self, took_s: float, deadline_s: float, *, is_whole: bool) -> None:
-        """Asks more at once for as long as that takes no longer, as with a model that batches."""
+    def pace(self, took_s: float, deadline_s: float, *, is_whole: bool, is_in_use: bool) -> None:
+        """Asks more at once for as long as that takes no longer, as with a model that batches.
+
+        A node that answers nobody need only keep the deadline. A busy hub's own delays then don't
+        shrink its rounds, which would make that hub busier.
+        """
         if is_whole:
             self._quickest_s = min(self._quickest_s, took_s)
-        has_room = is_whole and took_s <= self._quickest_s + _QUEUEING_SHARE * deadline_s
+        most_s = self._quickest_s + _QUEUEING_SHARE * deadline_s
+        has_room = is_whole and took_s <= max(most_s, 0 if is_in_use else _IDLE_SHARE * deadline_s)
         self.width = min(2 * self.width, _MOST_PROBES) if has_room else max(self.width // 2, PROBES)
 
     def next_heard(self) -> list[tuple[ScoredQuestion, bytes]]:
@@ -165,10 +171,10 @@ class Replayed:
         still = [each for each in standing.failed if standing.lean.shift(each) > 0]
         if len(still) > max(len(standing.failed) // 2, _OUTLIERS):
             return still
+        if not standing.watch:
+            return None
         everyone = [each.watch for each in self.standings if each.watch]
-        if standing.watch and standing.watch.falls_with(everyone, self.record.budget):
-            return []
-        return None
+        return [] if standing.watch.falls_with(everyone, self.record.budget) else None
 
 
 def is_recorded(case: ScoredQuestion, seat: int) -> bool:
