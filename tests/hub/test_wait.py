@@ -220,10 +220,10 @@ def test_on_far_links_a_reply_that_a_lost_packet_held_up_is_awaited_only_if_it_h
     far, held, gone = Node(81, usual=80), Node(92, usual=80), Node(NEVER, usual=80)
     assert among(40, far, [held]) == (92, 0)
     assert among(40, far, [gone]) == (94, 1)
-    assert among(40, far, [held], votes_that_fill=100) == (90, 1)
+    assert among(40, far, [held], votes_that_fill=100) == (91, 1)
 
 
-@pytest.mark.parametrize(("slow", "settled"), [(1, (75, 1)), (5, (99, 5)), (15, (152, 15))])
+@pytest.mark.parametrize(("slow", "settled"), [(1, (76, 1)), (5, (99, 5)), (15, (152, 15))])
 def test_jitter_is_allowed_for_only_as_long_as_the_likely_replies_are_worth(slow, settled):
     crowded = Node(330, usual=65, jitter=40)
     assert among(250, Node(66, usual=65), [crowded] * slow) == settled
@@ -245,10 +245,10 @@ def test_the_wait_ends_sooner_once_most_of_the_late_replies_have_come():
 def test_nodes_that_are_not_likely_to_reply_earn_no_wait():
     usual, crowded = Node(66, usual=65), Node(330, usual=65, jitter=40)
     stalled, too_slow = Node(NEVER, usual=65, overdue=True), Node(390, usual=390, overdue=True)
-    assert among(250, usual, [crowded, *[stalled] * 9, *[too_slow] * 9]) == (75, 19)
+    assert among(250, usual, [crowded, *[stalled] * 9, *[too_slow] * 9]) == (76, 19)
 
 
-@pytest.mark.parametrize(("each", "settled"), [(0, (75, 1)), (0.001, (75, 1)), (0.02, (110, 0))])
+@pytest.mark.parametrize(("each", "settled"), [(0, (76, 1)), (0.001, (76, 1)), (0.02, (110, 0))])
 def test_a_flood_makes_a_hub_wait_longer_and_no_reply_makes_it_wait_less(each, settled):
     patience = growing(each, 0.8)
     patience.measure([SUPPORT] * 250, 1, 50, 0)

@@ -29,7 +29,7 @@ from bisect import bisect_right
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from copy import copy
 from enum import Enum, auto
-from itertools import groupby, product
+from itertools import chain, groupby, product
 from operator import attrgetter
 
 from msgspec import Struct
@@ -121,6 +121,7 @@ class _Run:
         self.is_released = self.is_settled = False
         self.usual_delay_s: float | None = None  # over each node's best time, once it is needed
         self.awaited = -1  # a seat that was not yet late, at the last look
+        self.worth_s, self.priced_s = 0.0, math.nan  # of the likely replies, as of that wake-up
         self.weighed: int | None = None  # how many were late when they were last worth a wait
 
     def cut(self, at: int) -> "_Run":
@@ -385,13 +386,20 @@ class Batch:
         if fresh and self._woke_s < self.sent_s:  # no timer ends before the first wake-up
             run.awaited = max(fresh)
             return math.inf
-        worth_s = panel.worth_s(timers.likely_replies(late.values(), self.sent_s, now_s))
-        times_s = ((self._late_at_s(name, run, now_s, worth_s), s) for s, name in late.items())
-        at_s, last = max(times_s, default=(now_s, -1))
-        run.awaited = last if at_s > now_s else -1
-        if at_s > now_s:  # each reply that comes meanwhile leaves less to wait for
-            look_s = max(now_s, self.sent_s + timers.usual_s) + least_allowance_s(panel.deadline_s)
-            return min(at_s, look_s) if now_s < self.sent_s + timers.most_s else at_s
+        if run.priced_s != self._woke_s:  # not at each reply, since the next may wait to be read
+            likely = timers.likely_replies(late.values(), self.sent_s, now_s)
+            run.priced_s, run.worth_s = self._woke_s, panel.worth_s(likely)
+        # Each reply that comes leaves less to wait for, so it looks again soon.
+        look_s = max(now_s, self.sent_s + timers.usual_s) + least_allowance_s(panel.deadline_s)
+        look_s = look_s if now_s < self.sent_s + timers.most_s else math.inf
+        at_s, run.awaited = now_s, -1
+        for seat in chain(fresh, late.keys() - fresh):
+            if (own_s := self._late_at_s(late[seat], run, now_s)) > at_s:
+                at_s, run.awaited = own_s, seat
+                if at_s >= look_s:
+                    return look_s
+        if at_s > now_s:
+            return at_s
         return now_s if self._can_do_without(late, run) else math.inf
 
     def _can_do_without(self, late: Collection[int], run: _Run) -> bool:
@@ -413,13 +421,13 @@ class Batch:
         replies, count = self._replies_to(at), stop - run.start
         return panel.patience.goes_on(replies, self._choices[at], late, count)
 
-    def _late_at_s(self, name: str, run: _Run, now_s: float, worth_s: float) -> float:
+    def _late_at_s(self, name: str, run: _Run, now_s: float) -> float:
         """Only a wake-up ends a timer, since the reply may be waiting to be read."""
         timers, excused_s = self._timers, self._excused_until_s(name)
-        resent_s = timers.resent_by_s(name, self.sent_s, worth_s)
+        resent_s = timers.resent_by_s(name, self.sent_s, run.worth_s)
         if name in timers.overdue and excused_s <= self.sent_s:
             return max(resent_s, now_s)
-        due_s = max(self._due_s(name, run, now_s, worth_s), resent_s)
+        due_s = max(self._due_s(name, run, now_s, run.worth_s), resent_s)
         if due_s <= self._woke_s < excused_s:
             due_s = excused_s
             if name not in self._excused:

@@ -121,14 +121,17 @@ class ReplyTimers:
         until_s = self._worth_until_s(best_s, worth_s)
         return Timer(min(best_s, until_s), min(allowed_s, until_s))
 
-    def resent_by_s(self, name: str, sent_s: float, worth_s: float = math.inf) -> float:
+    def resent_by_s(self, name: str, sent_s: float, worth_s: float) -> float:
         """Until when a reply that a lost packet has held up may come, and is worth waiting for."""
         best_s = self._timers.get(name, self._untimed)[0]
-        if best_s >= self.most_s:
+        until_s = self._held_until_s(name, best_s, sent_s)
+        if until_s <= sent_s:
             return sent_s
-        held_s = self._heard_s.get(name, -math.inf) if name in self.overdue else sent_s + best_s
-        until_s = min(self._worth_until_s(best_s, worth_s), self.most_s)
-        return min(held_s + _RESENDING_TRIPS * best_s, sent_s + until_s)
+        return min(until_s, sent_s + self._worth_until_s(best_s, worth_s), sent_s + self.most_s)
+
+    def _held_until_s(self, name: str, best_s: float, sent_s: float) -> float:
+        from_s = self._heard_s.get(name, -math.inf) if name in self.overdue else sent_s + best_s
+        return from_s + _RESENDING_TRIPS * best_s if best_s < self.most_s else sent_s
 
     def _worth_until_s(self, best_s: float, worth_s: float) -> float:
         own_s = max(max(best_s, self.usual_s) + worth_s, best_s + self._least_s)
@@ -138,9 +141,10 @@ class ReplyTimers:
         """About how many of these pending nodes a further wait would bring in."""
         likely, waited_s = 0.0, now_s - sent_s
         for name in names:
-            if name not in self.overdue and waited_s <= self._timers.get(name, self._untimed)[1]:
+            best_s, allowed_s = self._timers.get(name, self._untimed)
+            if waited_s <= allowed_s and name not in self.overdue:
                 likely += 1
-            elif now_s <= self.resent_by_s(name, sent_s):
+            elif now_s <= self._held_until_s(name, best_s, sent_s):
                 likely += _CHANCE_IF_RESENT
         return likely
 
