@@ -261,8 +261,61 @@ async def test_copies_that_are_always_slow_go_to_one_hub_and_still_pass_one_that
         for _ in range(50):
             await ask(a)
     assert len(copied) < 3 * 50
-    nearest = next(each for each in others if each.name == a.audit.disks.copies._nearest.peer.name)
+    nearest = next(
+        each for each in others if each.name == a.audit.disks.copies._nearest[0].peer.name
+    )
     with hanging(nearest):
         asked_s = now()
         await ask(a)
         assert now() - asked_s < 0.3
+
+
+async def writes_for_each(hub, count, uncounted=0):
+    """How many journals take each answer of a steady load."""
+    add, copied = Journal.add, []
+
+    def noting(journal, lots, summaries, on_synced):
+        copied.append(summaries)
+        add(journal, lots, summaries, on_synced)
+
+    with mock.patch.object(Journal, "add", noting):
+        async with asyncio.TaskGroup() as tasks:
+            for number in range(uncounted + count):
+                if number == uncounted:
+                    copied.clear()
+                tasks.create_task(ask(hub))
+                await asyncio.sleep(0.02)
+    return sum(copied) / count
+
+
+@pytest.mark.parametrize(("delay_s", "most"), [(0.12, 2.2), (0.19, 3.2), (0.3, 3.5), (0.42, 3.5)])
+def test_a_busy_hub_whose_copies_lag_does_not_send_them_to_all(tmp_path, caplog, delay_s, most):
+    @story(5)
+    async def check(a, *others):
+        for each in others:
+            each.delay_s = delay_s
+        assert await writes_for_each(a, 200, uncounted=400) < most
+
+    check(tmp_path, caplog)
+
+
+@story(5)
+async def test_a_busy_hub_moves_its_copies_to_a_hub_that_has_become_the_nearest(a, *others):
+    for each in others:
+        each.delay_s = 0.1
+    await writes_for_each(a, 100)
+    for each in others:
+        each.delay_s = 0.002
+        await writes_for_each(a, 80)
+        assert a.audit.disks.copies._nearest[0].peer.name == each.name
+        each.delay_s = 0.1
+
+
+@story(5)
+async def test_two_hung_disks_beside_a_hubs_own_are_passed_before_its_answer_is_late(a, *others):
+    for at, each in enumerate(others):
+        each.delay_s = 0.01 * at
+    await writes_for_each(a, 100)
+    with hanging(others[0]), hanging(others[1]):
+        assert await timed(a) < 0.2
+        assert max([await timed(a) for _ in range(10)]) < 0.1

@@ -1,7 +1,7 @@
 """Both ends of a push: this hub's summaries go to other hubs' journals, and theirs come to this.
 
-A batch usually goes to one hub, which is the one that was first to sync the last. Now and then one
-goes to all, so that the nearest hub wins. Any hub will do, an answering-only one too.
+A batch usually goes to one hub, the *nearest*. Now and then one goes to all, and whenever one goes
+to several, they are ranked by which synced it first. Any hub will do, an answering-only one too.
 
 The receiver *holds* a copy until the sender says that two stores have it in a block. If the sender
 vanishes first, or is slow to say so, the copy is an *orphan*, which the receiver indexes itself.
@@ -10,7 +10,7 @@ vanishes first, or is slow to say so, the copy is an *orphan*, which the receive
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -76,10 +76,12 @@ class Copies:
         self._draws = draws
         self._links: dict[Channel, _Link] = {}
         self._sent = WeakValueDictionary[int, Batch]()
-        self._nearest: Channel | None = None
+        self._nearest: list[Channel] = []  # in order, as far as that is known
+        self._is_race_due = False
         self._released_s = 0.0
         self.slowness = Slowness(_SLOW_S)
         self.usual_steps = 0.0  # for which a batch waits for its first copy
+        self.quiet_steps = 0  # since any hub last synced one
         self.is_taking = True  # copies
         peers.on_journalling = self._take
 
@@ -91,18 +93,21 @@ class Copies:
 
     def is_linked(self) -> bool:
         """Whether there is any."""
-        return bool((self._nearest and self._nearest.responsive) or self.linked())
+        return bool((self._nearest and self._nearest[0].responsive) or self.linked())
 
     def count_able(self) -> int:
         """How many of those hubs have a disk that works, as far as they have said."""
         return sum(self._link(channel).theirs.takes_copies for channel in self.linked())
 
-    def push(self, batch: Batch, *, to_all: bool) -> None:
-        """Sends the batch to the nearest hub, or to each that has not been sent it."""
-        nearest = self._nearest
-        for channel in (
-            [nearest] if nearest and nearest.responsive and not to_all else self.linked()
-        ):
+    def push(self, batch: Batch, hubs: int | None) -> None:
+        """Sends the batch on until so many hubs have been sent it, nearest first, or else all."""
+        if self._is_race_due and not batch.sent_on:
+            hubs, self._is_race_due = None, False
+        if hubs and len(batch.sent_on) >= hubs:
+            return
+        self._nearest = [each for each in self._nearest if each.responsive]
+        hubs = hubs if self._nearest else None
+        for channel in self._in_order():
             if channel in batch.sent_on or channel.backlog_bytes > _BACKLOG_BYTES:
                 continue
             batch.sent_on.add(channel)
@@ -110,10 +115,12 @@ class Copies:
             for start in range(0, len(data), PIECE_BYTES):
                 end = start + PIECE_BYTES
                 channel.send_now(JournalCopy(batch.number, data[start:end], end >= len(data)))
+            if len(batch.sent_on) == hubs:
+                return
 
-    def forget_nearest(self) -> None:
+    def race(self) -> None:
         """Has the next batch go to all."""
-        self._nearest = None
+        self._is_race_due = True
 
     def tell(self, state: JournalState) -> None:
         """Sends this hub's state to each hub that has yet to hear it."""
@@ -146,6 +153,16 @@ class Copies:
                 del self._links[channel]
         return found
 
+    def _in_order(self) -> Iterator[Channel]:
+        """It may give one twice."""
+        yield from self._nearest
+        yield from self.linked()
+
+    def _rank(self, channel: Channel, place: int) -> None:
+        if channel not in self._nearest[: place + 1]:
+            self._nearest = [each for each in self._nearest if each is not channel]
+            self._nearest.insert(place, channel)
+
     def _link(self, channel: Channel) -> _Link:
         if (link := self._links.get(channel)) is None:
             link = self._links[channel] = _Link(Frames(recalls=not channel.runs_0_6))
@@ -153,9 +170,13 @@ class Copies:
 
     def _take(self, channel: Channel, message: Journalling) -> None:
         if isinstance(message, JournalSynced):
+            self.quiet_steps = 0
             if batch := self._sent.get(message.number):
-                if batch.journals <= {self._peers.own_name}:
-                    self._nearest, now_s = channel, time.monotonic()
+                earlier = batch.journals - {self._peers.own_name}
+                if len(batch.sent_on) > 1:
+                    self._rank(channel, len(earlier))
+                if not earlier:
+                    now_s = time.monotonic()
                     self.slowness.note(now_s - batch.began_s, now_s)
                     self.usual_steps += (batch.steps - self.usual_steps) / _COPIES_REMEMBERED
                 batch.journals.add(channel.peer.name)

@@ -4,12 +4,15 @@ Each batch goes to this hub's journal and to another's at the same moment, and l
 journals have synced it. Time is counted in steps of a timer, so that a pause of this hub is not
 taken for a disk's.
 
-    after 25 to 50 ms   The batch goes to every other hub as well. If it lacks only a copy, that
-                        waits for twice as long again as copies have lately taken. Or busy hubs,
-                        whose copies are slow, would each send and write several times as much.
+    after 25 to 50 ms   The batch goes to another hub as well, and to one more every 75 ms. If it
+                        lacks only a copy, that waits for twice as long again as copies have lately
+                        taken. Or busy hubs, whose copies are slow, would each send and write
+                        several times as much.
     after 0.25 s        The batch is *late*, as it is at once if no other hub is linked. It goes to
-                        the nodes, and leaves once they and one hub's journal have it: see
-                        deposits.py. Until two journals have it, later batches are late at once.
+                        all hubs and to the nodes, and leaves once those and one journal have it:
+                        see deposits.py. Until two journals have it, later batches are late at once.
+    after 0.5 s         Only now is a batch late, or sent to a third hub, if it merely *queues*:
+                        this journal has it, and earlier copies are still being synced.
     after 2 s           Its answers are refused, and so is every question until it could leave.
                         Other hubs may have its summaries, so a withdrawal of each follows them.
 """
@@ -42,7 +45,8 @@ log = logging.getLogger(__name__)
 _BATCH_BYTES = 1 << 20  # of entries, and one more
 _STEP_S = 0.025
 _STEPS_TO_SPREAD, _STEPS_TO_LATE, _STEPS_TO_REFUSE = 2, 10, 80
-_MOST_STEPS_TO_SPREAD = 7
+_MOST_STEPS_TO_SPREAD, _STEPS_FOR_A_HUB = 7, 3
+_MOST_STEPS_IN_A_QUEUE, _STEPS_TO_STANDSTILL = 20, 4
 _TICK_S = 0.1
 _TICKS_TO_RETRY = 10
 
@@ -152,7 +156,7 @@ class TwoDisks:
             if self._late and len(self._late.journals) >= 2:
                 self._late = None
             if tick % _TICKS_TO_RETRY == 0:
-                self.copies.forget_nearest()
+                self.copies.race()
                 if self._late:
                     self._retry(self._late)
             elif self._late and not self._late.journals and self._journal.is_idle:
@@ -167,7 +171,7 @@ class TwoDisks:
     def _send_off(self, batch: Batch, *, to_all: bool) -> None:
         """The copy goes first, since it has farther to go."""
         batch.lots = batch.lots or lots_of(batch.pending)
-        self.copies.push(batch, to_all=to_all)
+        self.copies.push(batch, None if to_all else 1)
         if self._name not in batch.journals:
             self._journal.add(batch.lots, len(batch.pending), partial(self._on_own_disk, batch))
 
@@ -190,28 +194,33 @@ class TwoDisks:
         return bool(batch.journals) and (batch.is_deposited or not self.deposits.are_possible)
 
     def _step(self) -> None:
+        self.copies.quiet_steps += 1
         for batch in list(self._waiting):
             batch.steps += 1
-            if batch.steps >= _STEPS_TO_LATE:
+            if batch.steps >= _STEPS_TO_LATE and not self._is_queueing(batch):
                 self._late = self._late or batch
             if self._may_leave(batch):
                 self._end(batch, may_leave=True)
             elif batch.steps >= _STEPS_TO_REFUSE:
                 self._refuse(batch)
             elif batch.steps >= _STEPS_TO_SPREAD:
-                if self._is_overdue(batch):
-                    self.copies.push(batch, to_all=True)
+                self.copies.push(batch, None if self._late else self._hubs_for(batch))
                 if self._is_alone():
                     self.deposits.make(batch, with_all=bool(batch.sealed))
         self._is_stepping = bool(self._waiting)
         if self._is_stepping:
             asyncio.get_running_loop().call_later(_STEP_S, self._step)
 
-    def _is_overdue(self, batch: Batch) -> bool:
-        if self._late or batch.journals != {self._name}:
-            return True
-        steps = _STEPS_TO_SPREAD + int(2 * self.copies.usual_steps)
-        return batch.steps >= min(steps, _MOST_STEPS_TO_SPREAD)
+    def _is_queueing(self, batch: Batch) -> bool:
+        is_moving = self.copies.quiet_steps < _STEPS_TO_STANDSTILL
+        return is_moving and batch.journals == {self._name} and batch.steps < _MOST_STEPS_IN_A_QUEUE
+
+    def _hubs_for(self, batch: Batch) -> int:
+        """How many others should have been sent it by now."""
+        more = int(2 * self.copies.usual_steps) if batch.journals == {self._name} else 0
+        overdue = batch.steps - min(_STEPS_TO_SPREAD + more, _MOST_STEPS_TO_SPREAD)
+        further = overdue // _STEPS_FOR_A_HUB
+        return max(2 + (min(further, 0) if self._is_queueing(batch) else further), 1)
 
     def _refuse(self, batch: Batch) -> None:
         if not self.is_refusing:
