@@ -4,19 +4,23 @@ import asyncio
 import time
 from contextlib import suppress
 from random import Random
+from unittest import mock
 
 import pytest
 
+from concordance.epoch import shapes
 from concordance.epoch.record import CalibrationQuestion
 from concordance.hub.calibration.panel import members_of, panel_of
 from concordance.hub.calibration.scoring import Scoring, answered_shares
+from concordance.hub.nodes import errands
 from concordance.hub.nodes.outcome import Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.merge.levels import reply_of
+from concordance.reading.questions import READER
 from concordance.wire.api import Progress
 from concordance.wire.messages import CALIBRATION
 from tests.epoch.clock import SimulatedLoop
-from tests.hub.benches import NAMES, make_bench
+from tests.hub.benches import NAMES, make_bench, until
 
 QUESTIONS = [CalibrationQuestion(f"case {number}", ("x",), 0) for number in range(300)]
 
@@ -209,6 +213,62 @@ def test_long_lists_never_fill_a_link(tmp_path, monkeypatch):
     with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
         assert answered_shares(runner.run(run())) == [1]
     assert max(sizes) <= 1 << 20
+
+
+def test_a_case_is_encoded_once_for_all_and_a_bad_reply_among_good_ones_is_asked_again(
+    tmp_path, monkeypatch
+):
+    cases = [CalibrationQuestion(f"case {at}", ("x", "y"), at % 2) for at in range(150)]
+    monkeypatch.setattr(errands, "Question", made := mock.Mock(wraps=errands.Question))
+    spoilt = {"case 7", "case 80"}
+
+    def honest(question):
+        level = 8 + int(question.text.split()[1])
+        return reply_of([(0, level), (1, level + 1)])
+
+    def spoiling(question):
+        if question.text not in spoilt:
+            return honest(question)
+        spoilt.remove(question.text)
+        return reply_of([(2, 8)])
+
+    async def run():
+        monkeypatch.setattr(time, "monotonic", asyncio.get_running_loop().time)
+        bench = make_bench(tmp_path)
+        for name in NAMES:
+            bench.connect(name, spoiling if name == "c" else honest)
+        panel = Panel(CALIBRATION, NAMES, [""] * 4, 1, 400)
+        scoring = Scoring(bench.links, bench.fanout, panel, 500, Progress(0, 150), bool)
+        return await scoring.run(cases, range(0, 150, 7))
+
+    with asyncio.Runner(loop_factory=lambda: SimulatedLoop(Random(0))) as runner:
+        scored = runner.run(run())
+    assert not spoilt and made.call_count == len(cases) + 2
+    for at, each in enumerate(scored):
+        assert list(each.answer_levels) == [8 + at + at % 2] * 4
+        assert len(each.replies) == 4 * (at % 7 == 0) and None not in each.replies
+
+
+def test_a_case_that_has_a_cohort_is_sent_as_a_live_question_is_without_being_read_again(
+    tmp_path, monkeypatch
+):
+    cases = [CalibrationQuestion(f"No cough. Fever for {at} days", ("x",), 0) for at in range(40)]
+    for each in cases:
+        shapes.shape_of_case(each, READER)
+    monkeypatch.setattr(shapes, "read_question", read := mock.Mock(wraps=shapes.read_question))
+    panel = Panel(CALIBRATION, ["a"], [""], 0, 400, readers={"a": READER})
+
+    async def run():
+        asked, bench = [], make_bench(tmp_path)
+        bench.connect("a", lambda question: asked.append(question) or b"")
+        errands.Errands(bench.links, panel, mock.Mock()).send(0, 0, cases)
+        await until(lambda: len(asked) == len(cases))
+        return asked
+
+    asked = asyncio.run(run())
+    assert not read.called
+    assert [(e.text, e.findings) for e in asked] == [panel.worded(e.question) for e in cases]
+    assert read.called
 
 
 def test_the_hubs_own_standstill_costs_the_last_node_nothing(tmp_path, monkeypatch):

@@ -87,6 +87,11 @@ def test_a_place_past_the_candidates_is_refused_even_with_no_weight():
 def test_a_malformed_reply_does_not_fit(reply):
     assert fits(reply_of([(0, 8), (1, 16), (4, 16)]), 5, 3)
     assert not fits(reply, 5, 3)
+    sent = (reply_of([(0, 8), (1, 16), (4, 17)]),) * 2 + (reply, None)
+    terms = struct.pack("12i", 5, 3, 4, 5, 3, 2, 5, 3, 1, 5, 3, 1)
+    assert list(_levels.checked_levels(sent, terms)) == [17, UNNAMED, SILENT, SILENT]
+    with pytest.raises(ValueError, match="its terms"):
+        _levels.checked_levels(sent, terms[:-4])
 
 
 @given(st.lists(st.none() | weighed, max_size=6), st.lists(st.integers(0, 65_535), max_size=3))

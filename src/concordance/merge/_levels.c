@@ -111,12 +111,32 @@ static PyObject *levels_at(PyObject *module, PyObject *args) {
     return levels;
 }
 
+static PyObject *checked_levels(PyObject *module, PyObject *args) {
+    PyObject *replies;
+    const char *rows;
+    Py_ssize_t size;
+    struct { int32_t candidates, most, place; } terms;
+    if (!PyArg_ParseTuple(args, "O!y#", &PyTuple_Type, &replies, &rows, &size)) return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(replies);
+    if (size != count * (Py_ssize_t)sizeof terms) return refuse("each reply needs its terms");
+    PyObject *levels = PyBytes_FromStringAndSize(NULL, count);
+    for (Py_ssize_t i = 0; levels && i < count; i++) {
+        PyObject *reply = PyTuple_GET_ITEM(replies, i);
+        memcpy(&terms, rows + i * sizeof terms, sizeof terms);
+        bool is_valid = PyBytes_Check(reply) &&
+                        is_fit(contents(reply), Py_SIZE(reply), terms.candidates, terms.most);
+        contents(levels)[i] = is_valid ? level_in(reply, terms.place) : SILENT;
+    }
+    return levels;
+}
+
 static PyMethodDef methods[] = {
     {"pack", pack, METH_VARARGS, NULL},
     {"fits", (PyCFunction)(void (*)(void))fits, METH_FASTCALL, NULL},
     {"from_support", from_support, METH_VARARGS, NULL},
     {"gather", gather, METH_VARARGS, NULL},
     {"levels_at", levels_at, METH_VARARGS, NULL},
+    {"checked_levels", checked_levels, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -21,3 +21,9 @@ def gather(replies: tuple[bytes | None, ...], also: tuple[int, ...], /) -> tuple
 
 def levels_at(replies: tuple[bytes | None, ...], place: int, /) -> bytes:
     """Each reply's level for one candidate, or `UNNAMED`, or `SILENT`."""
+
+def checked_levels(replies: tuple[bytes | None, ...], terms: bytes, /) -> bytes:
+    """Likewise for different questions, with `SILENT` for any reply that fails `fits`.
+
+    `terms` has three int32s for each: the two that `fits` takes, and the place.
+    """

@@ -5,12 +5,15 @@ a node that can't repeat its scores.
 """
 
 import asyncio
+import itertools
 import logging
 import math
 import random
 import time
 from collections.abc import Callable, Collection, Container, Iterator, Sequence
 from dataclasses import replace
+
+import numpy as np
 
 from concordance.epoch.record import CalibrationQuestion, ScoredQuestion
 from concordance.hub.calibration.pace import Pace, awaited, period_for_s
@@ -26,7 +29,7 @@ from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 from concordance.hub.refusal import HubRefusal
 from concordance.hub.waiting import in_turns
-from concordance.merge.levels import SILENT, levels_at
+from concordance.merge.levels import SILENT, checked_levels
 from concordance.wire.api import Progress
 
 log = logging.getLogger(__name__)
@@ -61,20 +64,23 @@ class _Sheet:
     def __init__(
         self, panel: Panel, cases: Sequence[CalibrationQuestion], sampled: Container[int] | None
     ) -> None:
-        self._panel, self._cases, seats = panel, cases, len(panel.names)
-        self._choices = [panel.choices(each.candidates) for each in cases]
-        self._levels = [bytearray([SILENT]) * seats for _ in cases]
+        self._cases, seats = cases, len(panel.names)
+        choices = [panel.choices(each.candidates) for each in cases]
+        answers = [each.answer for each in cases]
+        self._terms = np.stack([choices, [*map(panel.most_named, choices)], answers], 1, dtype="i4")
+        self._levels = np.full((len(cases), seats), SILENT, np.uint8)
         whole = (at for at in range(len(cases)) if sampled is None or at in sampled)
         self._replies: dict[int, list[bytes | None]] = {at: [None] * seats for at in whole}
 
-    def enter(self, seat: int, at: int, reply: bytes | None) -> bool:
-        """Returns whether it is a valid reply."""
-        if reply is None or not self._panel.is_valid(reply, self._choices[at]):
-            return False
-        self._levels[at][seat] = levels_at((reply,), self._cases[at].answer)[0]
-        if at in self._replies:
-            self._replies[at][seat] = reply
-        return True
+    def enter(self, seat: int, cases: Sequence[int], sent: Sequence[bytes | None]) -> list[int]:
+        """Takes one node's responses to cases that it has yet to score. Says which are invalid."""
+        rows = np.asarray(cases)
+        levels = checked_levels(tuple(sent), self._terms[rows].tobytes())
+        self._levels[rows, seat] = np.frombuffer(levels, np.uint8)
+        for at in itertools.compress(range(len(sent)), map(self._replies.__contains__, cases)):
+            if levels[at] != SILENT:
+                self._replies[cases[at]][seat] = sent[at]
+        return [at for at, each in enumerate(levels) if each == SILENT] if SILENT in levels else []
 
     def scored(self) -> Iterator[ScoredQuestion]:
         for at, asked in enumerate(self._cases):
@@ -213,11 +219,12 @@ class Scoring:
         def take(seat: int, first: int, sent: Sequence[bytes | None]) -> None:
             pace, now_s = paces[seat], clock.now_s()
             for numbers in pace.take(first, first + len(sent), now_s):
-                for number in numbers:
-                    if sheet.enter(seat, pace.cases[number], sent[number - first]):
-                        pace.scored_s = now_s
-                    else:
-                        pace.missed(number)
+                start, stop = numbers.start, numbers.stop
+                bad = sheet.enter(seat, pace.cases[start:stop], sent[start - first : stop - first])
+                for at in bad:
+                    pace.missed(start + at)
+                if len(bad) < len(numbers):
+                    pace.scored_s = now_s
 
         with Errands(self._links, panel, take) as errands:
             while True:
@@ -226,7 +233,11 @@ class Scoring:
                     for seat in range(turn, len(paces), turns):
                         (pace := paces[seat]).expire(now_s)
                         if errands.can_send(seat) and (due := pace.to_send(now_s)):
-                            errands.send(seat, due.start, [cases[pace.cases[at]] for at in due])
+                            errands.send(
+                                seat,
+                                due.start,
+                                [cases[at] for at in pace.cases[due.start : due.stop]],
+                            )
                     await asyncio.sleep(self._period_s / turns)
                 if gives_way and admission.shed > shed:
                     await asyncio.sleep(_GIVE_WAY_S)

@@ -7,19 +7,22 @@ import itertools
 import time
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, lru_cache
 from typing import Self
 
 import msgspec
 
 from concordance.epoch.record import CalibrationQuestion
+from concordance.epoch.shapes import scored_in_case
 from concordance.hub.nodes.links import NodeLinks
 from concordance.hub.nodes.outcome import Panel
+from concordance.reading.questions import Read
 from concordance.wire.messages import Decline, FromNode, Question, Questions, Replies, Reply
 
 _IDS = 1 << 24  # for each set of errands
 _FIRST_IDS = itertools.count(1 << 48, _IDS)  # which the fan-out never reaches
 _MOST_OUT_BYTES, _BESIDE_A_CASE_BYTES = 1 << 20, 10
+_MOST_ENCODED = 4_096  # only a node that is further behind has its questions encoded again
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -44,7 +47,8 @@ class Errands:
     def __init__(self, links: NodeLinks, panel: Panel, take: Take) -> None:
         self._links, self._panel, self._take = links, panel, take
         self._first_id = next(_FIRST_IDS)
-        self._worded = cache(panel.worded)  # once for all the nodes
+        self._worded = cache(self._wording_of)  # once for all the nodes
+        self._encoded = lru_cache(_MOST_ENCODED)(self._question)
 
     def __enter__(self) -> Self:
         self._links.errands.append(self._hear)
@@ -61,9 +65,9 @@ class Errands:
 
     def send(self, seat: int, number: int, cases: Sequence[CalibrationQuestion]) -> None:
         """The first gets this number. No answer leaves the hub."""
-        panel, numbered = self._panel, enumerate(cases, self._first_id + number)
+        panel, ids = self._panel, itertools.count(self._first_id + number)
         channel = self._links.by_name[panel.names[seat]].channel
-        questions = _encode(list(itertools.starmap(self._question, numbered)))
+        questions = _encode(list(map(self._encoded, ids, cases)))
         longest = max([len(each.candidates) for each in cases])
         channel.allow(len(cases), len(cases) * panel.largest_reply_bytes(longest), panel.deadline_s)
         terms = int(time.monotonic() * 1000), panel.deadline_ms, msgspec.Raw(questions)
@@ -71,9 +75,15 @@ class Errands:
         batch.reach, batch.takes_blocks = panel.reach, True
         channel.send_now(batch)
 
-    def _question(self, id: int, case: CalibrationQuestion) -> Question:
-        text, findings = self._worded(case.as_read)
-        return Question(id, text, [*case.candidates], findings=findings)
+    def _question(self, id: int, case: CalibrationQuestion) -> msgspec.Raw:
+        text, findings = self._worded(case)
+        return msgspec.Raw(_encode(Question(id, text, [*case.candidates], findings=findings)))
+
+    def _wording_of(self, case: CalibrationQuestion) -> tuple[str, bytes]:
+        """The calibration has read it already, in a thread, to find its cohort."""
+        reader = next(iter(self._panel.readers.values()), None)
+        read = Read((), (), scored_in_case(case, reader).packing) if reader else None
+        return self._panel.worded(case.as_read, read)
 
     def _hear(self, name: str, messages: list[FromNode]) -> None:
         if (seat := self._panel.seats.get(name)) is None:
