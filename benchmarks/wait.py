@@ -67,7 +67,7 @@ def hold(came_s, from_s, until_s):
     came_s[(from_s <= came_s) & (came_s < until_s)] = until_s
 
 
-def arrivals_s(network, nodes, seed=0):
+def arrivals_s(network, nodes, seed):
     """When each node's reply to each question comes."""
     dice, sent_s = np.random.default_rng(seed), np.arange(QUESTIONS)[:, None] * GAP_S
     came_s, kinds = (
@@ -131,7 +131,7 @@ def settled(panel, asked, came_s, are_plug_ins):
             heapq.heappush(events, (step.wake_at_s, number, -1))
 
 
-def line(panel, rule, asked, network, seed=0):
+def line(panel, rule, asked, network, seed=1):
     came_s, asked = arrivals_s(network, len(panel.names), seed), asked["flood" in network]
     numbered = settled(panel, asked, came_s, "lag" in network)
     outcomes = [each for number, each in numbered if number >= WARM_UP]
