@@ -10,6 +10,7 @@ discount, had it given every answer nothing. That rests only on the other nodes'
 true band can't move its own. An option is judged by the largest share of a prize that it leaves.
 """
 
+import math
 from collections.abc import Iterator, Mapping
 from functools import cache
 
@@ -21,7 +22,7 @@ from concordance.epoch.record import EpochRecord
 from concordance.epoch.rule import rank_in
 from concordance.epoch.size_bound import NEAR_MISSES, NearCutoff
 from concordance.hub.muting.estimate import Estimate
-from concordance.hub.muting.forecast import Forecast, Keeps
+from concordance.hub.muting.forecast import Forecast, Keeps, harm_of_stalls
 from concordance.merge.limits import slack_of
 from concordance.merge.scaling import UNIT
 
@@ -31,7 +32,7 @@ _RAMPS, _DISCOUNTS = 4, 3  # of which every pair is tried
 _THINNING = 4  # of the forecast's columns
 _SEARCHES, _MOST_BUILDS = 4, 2
 _LEAST_SAVING = 0.05
-_SHARE_COUNTS = 6  # times, where the calm size and the largest count once
+_SHARE_COUNTS = 6  # times, where an ordinary day's size and the largest count once
 _CLEARLY = 1.2  # times less harm, which is 2% in each factor
 
 
@@ -80,8 +81,9 @@ def with_discount(
 
     def harm(option: _Option) -> float:
         shares = [option.attacked(band) / prize(band) for band in bands if can_be_stopped(band)]
-        sizes = option.calm * largest(option) * max(shares, default=1) ** _SHARE_COUNTS
-        return ramps[option.cast.draft] * sizes
+        stalled = harm_of_stalls(option.attacked(()), half, slack_of(budget))
+        sizes = math.sqrt(option.calm * stalled) * largest(option)
+        return ramps[option.cast.draft] * sizes * max(shares, default=1) ** _SHARE_COUNTS
 
     outs = dict.fromkeys([*map(casts[0].worst, counts), casts[0].loudest(first), own.worst(first)])
     best = sorted(outs, key=lambda out: harm(_Option(casts[0], out)))[:_DISCOUNTS]

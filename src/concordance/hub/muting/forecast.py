@@ -25,6 +25,14 @@ _COLUMNS = 20_000  # at most, of which each stands for a run of the sample's
 Keeps = Callable[[Votes], NDArray[np.bool_]]  # a rule, on votes with a row for each node
 
 
+def harm_of_stalls(size: float, half: float, stalls: int) -> float:
+    """Past half of the candidates, a size counts up to twice if most questions meet a stall.
+
+    That is so where an ordinary day has several `stalls`. Elsewhere all such sizes are alike.
+    """
+    return max(size * max(size / half, 1) if stalls > 1 else min(size, half), 1)
+
+
 class Part(NamedTuple):
     """Some candidates that have cutoffs of their own: all, or a stratum's."""
 

@@ -25,7 +25,7 @@ from concordance.epoch.record import Calibration, EpochRecord, RampChoice
 from concordance.epoch.rule import questions_for_table, rank_in, terms_of_floors
 from concordance.hub.muting.discount import with_discount
 from concordance.hub.muting.estimate import Estimate
-from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects
+from concordance.hub.muting.forecast import Forecast, Keeps, Part, Suspects, harm_of_stalls
 from concordance.merge.cutoffs import DEFAULT_THREADS
 from concordance.merge.limits import slack_of, table_entries
 from concordance.merge.ramps import NO_CAP, short_capped, sloped
@@ -57,15 +57,15 @@ class _Sizes(NamedTuple):
     calm: float
     stalled: float
     attacked: float
+    stalls: int
     muted: float = 1.0  # and stalled. It is worked out only for the table.
 
     def harm(self, candidates: float) -> float:
-        """Sets of over half of the candidates are all equally useless."""
-        missing = (
-            min(each, candidates / 2)
-            for each in (self.stalled, self.muted, *[self.attacked] * _ATTACK_COUNTS)
-        )
-        return math.prod(max(each, 1) for each in (self.calm, *missing))
+        """Under attack, sets of over half of the candidates are all equally useless."""
+        half = candidates / 2
+        attacks = (min(each, half) for each in (self.muted, *[self.attacked] * _ATTACK_COUNTS))
+        stalled = harm_of_stalls(self.stalled, half, self.stalls)
+        return math.prod(max(each, 1) for each in (self.calm, stalled, *attacks))
 
     def overflow(self, candidates: float) -> float:
         """What `harm` leaves out of an attack. It doubles, as hubs then await the slowest node."""
@@ -223,7 +223,8 @@ class _Option:
 
     def _sizes(self, part: Part, candidates: Votes, keeps: Keeps) -> _Sizes:
         size, suspects = partial(self._size, part, candidates, keeps), self._suspects
-        return _Sizes(size(_NOBODY), size(suspects.stalled), max(map(size, suspects.attacks)))
+        attacked = max(map(size, suspects.attacks))
+        return _Sizes(size(_NOBODY), size(suspects.stalled), attacked, len(suspects.stalled))
 
     def _size(self, part: Part, candidates: Votes, keeps: Keeps, whole: Rows) -> float:
         votes = candidates.compress(counts := part.weights > 0, axis=1)
