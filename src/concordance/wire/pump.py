@@ -14,7 +14,7 @@ still silent. It holds a block for longer if many others are still to come, but 
 8 ms, or an eighth of the time that the block took. Each waking of the loop costs as much as dozens
 of blocks do.
 
-Other threads, its *hands*, share the work whenever dozens of lines have some at once.
+Other threads, its *hands*, share the work whenever 64 lines or more have some at once.
 
 The thread may be short of processor time, which is no peer's fault. So a timer for replies begins
 with `when_sent`, and ends with `when_read`.

@@ -7,7 +7,7 @@
 #include <unistd.h>
 
 #define HOLD_MS 1
-#define LINES_FOR_A_HAND 16 /* which take longer to serve than a thread takes to wake */
+#define LINES_FOR_A_HAND 32 /* With 40 lines in all, a hand gained nothing: journal/hub-loop.md. */
 
 /* The hands */
 
