@@ -104,4 +104,4 @@ The best runs with faults are about 4 times the limit at the median, and 10 time
    The next step is children with their own links to the nodes, and copies that the native writer takes and acknowledges.
 2. **The gap between sends is 25 to 30 ms**, because a send to 250 nodes costs the pump's one thread about 12 ms. A shorter gap needs several sending threads, or a relay in each region.
 3. **The hub waits for more stragglers than the set needs.** With 90% of the replies in by about 100 ms, the slowest answers wait until 500 or 600. Going on with 20 missing cost 4% in size here.
-4. **190 kB of replies for each question** cross the network and reach two disks. Past 1,000 a second that is 40 to 50 MB/s at every hub.
+4. **190 kB of replies for each question** cross the network and reach two disks. Past 1,000 a second that is 40 to 50 MB/s at every hub. ([Measured later](reply-bytes.md), the benchmark's were about 30 kB.)
