@@ -3,7 +3,7 @@
 **Decision:** the pump uses `epoll` and shares long lists of lines with more threads, and the loop is woken less. The planes' test is native.
 Copies between hubs stay on the loop, but [lagging ones no longer go to every hub](bugs/lagging-copies-went-to-every-hub.md).
 
-**The loop takes about a tenth less, and the pump a fifth less. The typical wait is as it was. With 40 nodes nothing changed, so both of those aims are missed.**
+**In this rig, the loop takes about a tenth less, and the pump a fifth less. The typical wait is as it was. With 40 nodes nothing changed, so both of those aims are missed.**
 
 ## The method
 
@@ -67,6 +67,9 @@ This is bc00dc2d, with and without these changes, in turn. Replies have 50 names
 | 100 a second: the loop | 3,569, 3,519, 3,552 | 3,377, 3,522, 3,810 |
 | p50, ms | 8.1, 7.7, 9.4 | 8.0, 8.3, 8.7 |
 | 700 a second: the loop | 1,114, 1,138, 1,103 | 1,077, 1,182, 1,120 |
+
+On a quiet 32-core machine with 250 real nodes, 27bee053, which has the pump's changes and the planes, took hubs no less processor time than 0.7.0: 5.2 ms for a calm answer, against 5.1 to 5.4.
+That compares whole releases, so either the gain is only this rig's, or other changes have used it up.
 
 With 250 nodes, one hub answered all of 500 a second in a single run, at 253/405 ms, while it took no other hub's copies.
 
