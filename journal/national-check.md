@@ -83,6 +83,6 @@ A plain restart shows the same 10 s between two services' tables. I did not find
 It ended. The hub's own process peaked at 1.2 GB and lost no link. The same build, alone on one core, took 366 s, with 6.4 GB of its own memory: 161 s for three pools, and 178 for twelve trials.
 The second pool is built while the first's trial is kept, which is 3.5 GB of that. These tables had 2.4 GB in all, where the real ones had 3.5.
 
-The guide advised 3,605 of 5,008 conditions. I blamed giving one table 250 times, and that was wrong. Offline, on its own 1,000 teaching cases, that table alone needs 3,506 at 96.5% coverage,
+The guide advised 3,605 of 5,008 conditions, which [later did not recur](many-conditions.md). I blamed giving one table 250 times, and that was wrong. Offline, on its own 1,000 teaching cases, that table alone needs 3,506 at 96.5% coverage,
 and 25 or 250 copies need 3,467 and 3,507. So the guide may be of no use at this many conditions. The model is at its limit of 7,987 features there, which I suspect but did not test. Different tables were not tried.
 The nodes had only 4,000 notes each, and their own sets were full, which may be why the ramp took so long to choose.
