@@ -2,8 +2,8 @@
 
 from unittest import mock
 
-from concordance.hub.audit import journal_times
-from concordance.hub.audit.blocks import StoredSummary
+from concordance.hub.audit import journal_times, store
+from concordance.hub.audit.blocks import DAY_S, Packer, StoredSummary
 from concordance.hub.audit.frames import Frames, Lot, lots_of
 from concordance.hub.audit.journal_file import FORMAT
 
@@ -37,3 +37,15 @@ def test_frames_that_replace_those_of_a_failed_write_are_found(tmp_path):
     assert [ids_at(path, at) for at in (1, 3, 4, 6)] == [["a1"], [], ["a4"], ["a6"]]
     path.unlink()
     assert ids_at(path, 1) == []
+
+
+def test_a_summary_is_found_without_decoding_the_other_blocks_of_its_second(tmp_path):
+    held, packer, start_ms = store.SummaryStore(tmp_path, tmp_path), Packer(), 1_800_000_000_000
+    for at in range(start_ms, start_ms + 10):
+        summary = StoredSummary(f"a{at}", at, "ann", 1, b"", [], None)
+        held.add(packer.pack(at // 1000 // DAY_S, b"", [summary]))
+    with mock.patch.object(store, "summaries_in", side_effect=store.summaries_in) as decoded:
+        [found] = held.search(start_ms + 7, start_ms + 8).answers
+        assert found.answer_id == f"a{start_ms + 7}" and held.counts_to(found)
+    assert decoded.call_count == 2
+    held.close()
