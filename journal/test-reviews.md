@@ -354,3 +354,24 @@ A second reader, who wrote none of them, read every change to an existing test, 
 
 All four were then mended as the reader asked. The packets' two faults are known issues, with tests. The old test of slow clocks is back beside the new one.
 The old questions of `test_services.py` are a second case, and must be refused and raise the alert. Before it resumes, `test_secret_cases.py` requires a hub's advice to do so.
+
+## The work on speed, from `75a2dd94` to `44e9e3b0`
+
+A second reader, who wrote none of them, read every change to an existing test, five earlier ones, the new test files and the national benchmarks. Only the mended tests were run.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `simulation/test_outage_meetings.py` | **Looser, with the reserve; tightened** | An answer was due in 55 s, and then in 150. It takes 84, so it is now due in 95, and not before 40. |
+| `simulation/test_patch_night.py` | **Lost two faults; restored** | No test there restarted all slow nodes while the hubs ran, or one alone. The 15 s rightly went with the reserve. |
+| `hub/test_wait.py`: a lost packet | **Looser, with the rule; the old cases are back** | The reply at 102 ms had been moved to 92. It is still awaited once a hub has measured that it helps. A node that never replies then costs 187 ms, where it cost 104. |
+| `hub/test_wait.py`: the negligible few | Rightly gone | Its successors have exact times. One hospital that is always slower is now passed over among 250. |
+| `search/test_fitting.py` | **Looser, with the product** | A new snapshot gives an unheard-of condition 0.003, where the test required 0.005. The test of many unknown conditions ran only on old snapshots, and new ones now have their own. |
+| `page/test_open_epoch.py` | **Lost one check; restored** | Asking for leads must keep the refused question's id. The rest follows the page's new behaviour, as exactly. |
+| The outside check's S7 | As strict, with one fault fewer | Hubs no longer restart with the nodes. `test_patch_night.py` does that. |
+| `hub/test_restarts.py`, `known_issues/test_reserve.py`, `faults/test_checker.py` | Rightly gone | `test_catches.py` still has a changed node at a hub that starts later. The checker lost an excuse, so it is stricter. |
+| The other known issues that went, and `hub/test_tables.py` | Stricter | Each is now a passing test that asks for more. |
+| The plant, `wire/far_ends.py`, and the other helpers | As strict | The plant makes the same two edits. Under 64 lines, the pump's hands stay idle. |
+| The five earlier ones | Stricter, or as strict | Three are the mends asked for above. `test_backup_places.py` follows a renamed helper, and `stale_hubs.py` asks a real case. |
+| The national benchmarks | Fair only side by side | Liars hide the same answers but cost less, so 0.7.0's older figures with liars don't compare. The table for one machine ran both releases with one benchmark. `power_cut.py` only kills, so its 10 s is not comparable with the cluster's 20 to 26. |
+
+No new test asserts nothing. The test of muting nodes that are down checks the proposal only where the saving is clear or absent.

@@ -221,6 +221,12 @@ def test_on_far_links_a_reply_that_a_lost_packet_held_up_is_awaited_only_if_it_h
     assert among(40, far, [held]) == (92, 0)
     assert among(40, far, [gone]) == (94, 1)
     assert among(40, far, [held], votes_that_fill=100) == (91, 1)
+    helps, barely = growing(0.1, 0.8), growing(0.01, 0.8)
+    for each in helps, barely:
+        each.measure([SUPPORT] * 40, 1, 8, 0)
+    assert among(40, far, [Node(102, usual=80)], helps) == (102, 0)
+    assert among(40, far, [gone], helps) == (187, 1)
+    assert among(40, far, [Node(102, usual=80)], barely) == (94, 1)
 
 
 @pytest.mark.parametrize(("slow", "settled"), [(1, (76, 1)), (5, (99, 5)), (15, (152, 15))])

@@ -412,9 +412,12 @@ def test_one_click_corrects_a_mark_and_its_leads_are_no_set(page, client):
 
 def test_the_next_question_gets_no_leads_unasked(page):
     reply_with(page, {"code": "not_proven", "detail": "the cases are drawn", "answer_id": "a"}, 422)
-    ask(page, "fever")
+    with page.expect_request("**/v1/answers") as refused:
+        ask(page, "fever")
     expect(page.locator("#unproven")).to_contain_text("The cases are drawn.")
-    page.get_by_role("button", name="Show unchecked leads").click()
+    with page.expect_request("**/v1/answers") as accepted:
+        page.get_by_role("button", name="Show unchecked leads").click()
+    assert len({each.value.headers["concordance-question"] for each in (refused, accepted)}) == 1
     with page.expect_request(lambda sent: "cough" in (sent.post_data or "")) as sent:
         ask(page, "cough")
     assert "accept_unproven" not in sent.value.post_data_json

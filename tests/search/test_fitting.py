@@ -99,6 +99,13 @@ def test_a_great_many_unknown_conditions_share_their_benefit_of_the_doubt(tmp_pa
     assert chance_of_gout() > 1.3 * swamped
 
 
+def test_a_great_many_unknown_conditions_do_not_swamp_a_new_snapshots_reply(tmp_path):
+    unknown = [Condition(f"zz{each}") for each in range(2000)]
+    ranker = scorer_of(tmp_path, hospital()).for_catalogue([*CATALOGUE, *unknown])
+    places, weights = ranker.best("podagra", len(CATALOGUE) + len(unknown))
+    assert places[0] == 1 and weights[0] > sum(weights) / 4
+
+
 def test_little_words_and_the_order_of_a_pair_do_not_count():
     for word in meanings._SKIPPED.split():
         assert features(f"pain {word} knee") == features("knee pain"), word

@@ -164,7 +164,8 @@ def test_slow_plug_ins_restart_together_while_members_are_suspended(make_consort
             cluster.configure(name, scorer=ScorerConfig(FACTORY))  # one call at a time
         cluster.stop(*staying)
         cluster.restart(*staying, wait=False)
-        assert len(first_answer(consortium, 150)[0].suspended) == 2
+        answer, took_s = first_answer(consortium, 95)  # replays for two services take 80 s
+        assert len(answer.suspended) == 2 and took_s >= 1_000 * 0.04
         for name in staying:
             world.host(name).scoring_s = 0
     assert both_sets(consortium) == before

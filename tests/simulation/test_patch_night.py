@@ -7,6 +7,7 @@ import pytest
 from concordance.client.errors import Refusal, Unreachable
 from concordance.lab.synth.workload import write_workload
 from concordance.node.config import ScorerConfig
+from tests.clusters import eventually
 from tests.simulation.machine.scheduler import world
 from tests.simulation.plug_in import FACTORY
 
@@ -41,11 +42,25 @@ def epoch_of(consortium):
     return consortium.cluster.status("hub-0").epoch
 
 
-def test_p1_by_default_no_node_counts_before_it_has_repeated_every_case(by_default):
-    before, names = epoch_of(by_default), [*by_default.nodes, *by_default.hubs]
+@pytest.mark.parametrize("with_hubs", [False, True], ids=["nodes", "hubs too"])
+def test_p1_by_default_no_node_counts_before_it_has_repeated_every_case(by_default, with_hubs):
+    before, names = epoch_of(by_default), [*by_default.nodes, *by_default.hubs * with_hubs]
     by_default.cluster.stop(*names)
     by_default.cluster.restart(*names, wait=False)
     took_s = seconds_to_answer(by_default, 120)
     print(f"answered after {took_s:.1f} s")
     assert took_s >= 1_000 * QUESTION_S
+    eventually(lambda: not by_default.ask().missing, 60)
     assert epoch_of(by_default).number == before.number
+
+
+def test_one_restart_or_quick_checks_change_no_epoch(by_default):
+    first = by_default.ask().epoch
+    by_default.cluster.restart(by_default.nodes[0], wait=False)
+    time.sleep(2)
+    eventually(lambda: not by_default.ask().missing, 60)
+    for name in by_default.nodes:
+        world.host(name).scoring_s = QUESTION_S / 20
+    by_default.cluster.restart(*by_default.nodes)
+    time.sleep(10)
+    assert by_default.ask().epoch == first
