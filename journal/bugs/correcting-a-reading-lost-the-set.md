@@ -13,3 +13,6 @@ That set stays the one to confirm. Asking again repeats whatever is on show.
 **Cost.** A corrected question that gets only leads can no longer be confirmed from the page, so corrections alone won't build a cohort of findings.
 
 **Tests.** `test_one_click_corrects_a_mark_and_its_leads_are_no_set`, which used to require that the set go, and `test_asking_again_keeps_the_corrections` in `tests/page/`.
+
+**What the fix broke.** A tester of the page renamed a condition between the question and its correction. The earlier epoch's set came back, was narrowed by the new names, and seemed to rule out the right answer.
+It now comes back only beside leads of its own epoch: `test_a_correction_brings_back_no_set_of_an_earlier_epoch`.

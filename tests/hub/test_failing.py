@@ -1,10 +1,11 @@
 """When a linked node that gives no scores counts as missing in `status`."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from concordance.hub.nodes.failing import Failing
+from concordance.hub.nodes.failing import IN_A_ROW, Failing
 from concordance.hub.nodes.links import Link
 from concordance.hub.nodes.outcome import NodeState, Outcome, Panel
 
@@ -37,3 +38,15 @@ def test_a_node_is_not_blamed_for_a_pause_or_for_what_the_hub_did():
     assert not after(["PENDING"] * 7, answerable=False)
     assert not after(["AWAY", "RELIEVED", "LOST"] * 7)
     assert after(["FAILED"] * 7, answerable=False) == 7
+
+
+def test_a_node_that_fails_in_one_service_is_missing_there_alone():
+    link = Mock(runs_plugin=True)
+    link.channel.peer.name = "a"
+    failing = Failing({"a": link})
+    for _ in range(IN_A_ROW):
+        for service, reply in ("default", b""), ("lists", None):
+            state = NodeState.FAILED if reply is None else NodeState.REPLIED
+            panel = Panel(1, ["a"], [""], 0, 400, service=service)
+            failing.observe(Mock(panel=panel, states=[state], replies=[reply]), 0)
+    assert [failing.questions(link, 1, 0, each) for each in ("default", "lists")] == [0, IN_A_ROW]

@@ -101,6 +101,28 @@ async def test_p1_one_that_has_changed_on_one_case_never_counts_and_holds_up_no_
     assert night.verdicts["a"].keys() <= {UNCHECKED, DRIFTED}
 
 
+@pytest.mark.parametrize("way", ["another service", "a restart while it was scored"])
+def test_p1_repeating_one_calibration_excuses_no_row_that_it_never_gave(tmp_path, way):
+    others = [CalibrationQuestion(f"other {at}", CANDIDATES, 0) for at in range(1_000)]
+    calibration = Calibration(tuple(ScoredQuestion(each, (SOUND,) * 4) for each in others))
+    record = replace(make_draft(calibration, NAMES, 1), number=2)
+
+    async def main(record):
+        night = await Night(tmp_path).begin()
+        night.restart("a", losing=["other 617"])
+        await until(lambda: night.absence("a") is None)
+        if way == "another service":
+            record = replace(record, service="lists")
+        else:
+            night.check.scored_by({"a": b"its last process"}, record, calibration)
+        await night.check.include(record, calibration)
+        verdicts = night.bench.links.by_name["a"].verdicts
+        await until(lambda: verdicts.get(replay_key(record), UNCHECKED) != UNCHECKED)
+        assert verdicts[replay_key(record)] == DRIFTED
+
+    asyncio.run(main(record))
+
+
 def test_a_stored_kit_opens_unless_it_would_let_one_count_sooner(tmp_path):
     write_workload(tmp_path / "workload", hospitals=4, documents=100, seed=0, plain=True)
     Cluster.create(tmp_path / "cluster", Recipe(tmp_path / "workload"))

@@ -2,9 +2,11 @@
 
 import itertools
 import time
+from types import SimpleNamespace
 
 from concordance.node.config import ScorerConfig
 from concordance.node.job import Job
+from concordance.node.process import Node
 from concordance.node.workers import Workers
 from concordance.wire.messages import Replies
 from tests.hub.benches import until
@@ -24,6 +26,22 @@ def test_late_batches_go_after_fresh_ones_but_whole_and_on_record(run):  # noqa:
         await until(lambda: len(hub.heard) >= 4)
         assert hub.heard == [Replies(id, True, first.supports) for id in (81, 21, 41, 61)]
         assert [each.sent for each in hospital.recorded()] == [first.supports] * 5
+
+    run(test)
+
+
+def test_a_pause_or_a_stop_waits_for_late_batches(run):  # noqa: F811
+    async def test(hospital):
+        hub = await hospital.link()
+        await hub.ask(hub.batch(*SIGNS[:20]))
+        late = [hub.batch(*SIGNS[:20], late_ms=10_000) for _ in range(3)]
+        [channel] = hospital.links._links
+        hospital.links._links[channel].clock = Late()
+        hospital.links._forget_terms()
+        hospital.links.received(channel, late)
+        assert hospital.links.intake.taken == 20
+        await Node._drain(SimpleNamespace(_workers={}), hospital.links)
+        assert hospital.links.intake.taken == 80
 
     run(test)
 

@@ -31,6 +31,18 @@ def test_asking_again_keeps_the_corrections(page):
     assert again.value.post_data_json["findings"] == corrected.value.post_data_json["findings"]
 
 
+@pytest.mark.parametrize("epoch", [1, 2])
+def test_a_correction_brings_back_no_set_of_an_earlier_epoch(page, epoch):
+    reply_with(page, made_up_answer(reading=[{"text": "rhonchi", "mark": "absent"}]))
+    ask(page, "no rhonchi")
+    expect(page.locator("#reliance")).to_be_visible()
+    leads = {"answer_id": "b", "epoch": epoch, "leads": [{"text": "flu"}], "unproven": "no cases"}
+    reply_with(page, leads)
+    page.locator("#reading li > button").first.click()
+    expect(page.locator("#leads bdi")).to_have_text(["flu"])
+    expect(page.locator("#reliance")).to_have_count(int(epoch == 1))
+
+
 @pytest.mark.parametrize("marks", ["1. |2. |3. ", "1)|2)|3)", "(a) |(b) |(c) ", "#4 |#5 |#6 "])
 @pytest.mark.parametrize("between", [" ", ", ", "; "])
 def test_a_numbered_list_on_one_line_is_not_read_as_one_condition(page, marks, between):

@@ -103,5 +103,5 @@ def test_evaluate_leaves_no_report_unwritten_in_silence(pilot, tmp_path):
     cases, report = tmp_path / "live.jsonl", tmp_path / "report.html"
     rows = (json.dumps({"question": e.question, "answer": e.answer}) for e in pilot.live[:9])
     cases.write_text("\n".join(rows))
-    done = pilot.command("evaluate", cases, "--accept-unproven", "--report", report, check=False)
-    assert done.returncode and "no report was written" in done.stderr
+    done = pilot.command("evaluate", cases, "--accept-unproven", "--report", report)
+    assert "No report was written" in done.stderr

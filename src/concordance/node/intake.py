@@ -153,6 +153,11 @@ class Intake:
             (expires_s, partial(self._reply_at_once, terms, batch, asked, given), jobs)
         )
 
+    async def drain(self) -> None:
+        """Until no late batch waits. Any that are not scored at once are then jobs."""
+        while self._late:  # noqa: ASYNC110
+            await asyncio.sleep(_CATCHING_UP_S)
+
     def _catch_up(self) -> None:
         """Late batches wait for fresh ones. As jobs they would cost too much to ever catch up."""
         until_s = monotonic() + _CATCHING_UP_S

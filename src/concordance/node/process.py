@@ -106,8 +106,9 @@ class Node:
         return NodeMetrics(self._config, *parts).served_at(address)
 
     async def _serve(self, links: HubLinks, book: AddressBook, stopping: asyncio.Event) -> None:
+        drain = partial(self._drain, links)
         duties = [
-            pausing.follow(self._config.data_dir, self._recorder, links.withdraw, self._drain),
+            pausing.follow(self._config.data_dir, self._recorder, links.withdraw, drain),
             self._versions.run(links.versions_changed),
             self._follow_certificate(links),
             self._recorder.eraser.run(),
@@ -121,7 +122,7 @@ class Node:
             tasks = list(map(group.create_task, duties))
             await stopping.wait()
             links.leave()
-            await self._drain()
+            await drain()
             for task in tasks:
                 task.cancel()
 
@@ -136,7 +137,8 @@ class Node:
         for fault in sorted({self._workers_for(each).fault for each in scorers} - {""}):
             yield f"the running node's last call failed: {fault}"
 
-    async def _drain(self) -> None:
+    async def _drain(self, links: HubLinks) -> None:
+        await links.intake.drain()
         for workers in list(self._workers.values()):
             await workers.drain()
 

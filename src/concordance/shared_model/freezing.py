@@ -26,7 +26,8 @@ def frozen(
 ) -> bytes:
     """`catalogue` is its digest."""
     keys, owners = np.unique(entries.keys, return_inverse=True)
-    uses, users, parts, count = [], [], list[_Part](), 0
+    parts = [_Part(np.empty(0, POSTING), np.empty(0, np.uint8), np.empty(0, np.intp))]
+    uses, users, count = [], [], 0
     for name, matrix in evidence.matrices.items():
         chosen = [
             (np.flatnonzero(entries.channels == term.channel), weight)

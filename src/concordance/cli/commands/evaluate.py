@@ -79,7 +79,7 @@ def evaluate(
     if not (found.answered or found.leads):
         raise ConcordanceError(f"no question was answered: {found.first_refusal}")
     if report and not found.answered:
-        raise ConcordanceError(f"no report was written to {report}, since no question got a set")
+        warn(f"No report was written to {report}, since no question got a set.")
 
 
 def _wait_for_any_bridge(client: "Client") -> None:

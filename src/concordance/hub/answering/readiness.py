@@ -101,7 +101,7 @@ class Readiness:
 
     def failure_of(self, link: Link, epoch: int) -> tuple[int, str] | None:
         """If a linked node counts as missing: how many questions it has just failed, and why."""
-        if count := self._answerer.failing.questions(link, epoch, time.monotonic()):
+        if count := self._answerer.failing.questions(link, epoch, time.monotonic(), self._service):
             return count, f"it gave no scores for its last {count:,} questions; check its scorer"
         if count := sum(link.channel.peer.name in (e.missing or ()) for e in self._failures()):
             return count, "it gave no scores in time, and questions were refused for that"
@@ -120,9 +120,10 @@ class Readiness:
                 refusals, self._owed = failing.refusals[self._service], _JUDGED
             present, now_s = self._links.present(epoch.panel), time.monotonic()
             is_idle = failing.last_s <= max(asked_s, now_s - _IDLE_S)
+            terms = epoch.record.number, now_s, self._service
             has_suspects = is_idle and (
                 drift.silent & present.keys()
-                or any(failing.questions(e, epoch.record.number, now_s) for e in present.values())
+                or any(failing.questions(each, *terms) for each in present.values())
             )
             if not (self._owed or has_suspects) or len(present) < epoch.panel.quorum:
                 rest_s = 0
@@ -143,7 +144,7 @@ class Readiness:
             for _ in range(IN_A_ROW):
                 if links and not self._links.pins.is_behind:
                     await self._rehearse(epoch)
-                    links = [*filter(failing.is_undecided, links)]
+                    links = [e for e in links if failing.is_undecided(e, self._service)]
 
     async def _rehearse(self, epoch: PreparedEpoch) -> bool:
         """Whether it was answered. Other refusals, as for busy nodes, prove and end no outage."""

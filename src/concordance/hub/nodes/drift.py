@@ -38,6 +38,7 @@ from concordance.hub.nodes.replays import PROBES, Replayed, Sweep, is_recorded
 from concordance.hub.waiting import to_next_tick_s
 from concordance.reading.identifiers import identifiers_in
 from concordance.reading.questions import Read
+from concordance.wire.api import DEFAULT_SERVICE
 from concordance.wire.bucket import Bucket
 from concordance.wire.messages import AboutReplays, Catch, Catches, Pass, Passes, Swept
 
@@ -105,6 +106,11 @@ class _Subject(Replayed):
                 self.reading_of(case)
                 await asyncio.sleep(0)
 
+    def clearance(self, name: str) -> str:
+        """One service's replays show nothing of what a process does in another."""
+        service = self.record.service
+        return name if service == DEFAULT_SERVICE else f"{name}/{service}"
+
 
 class DriftCheck:
     """Keeps a verdict on each link for every calibration that is in use or about to be."""
@@ -121,7 +127,7 @@ class DriftCheck:
         self.passed = dict(passed or {})  # likewise
         self.tell: Callable[[AboutReplays], None] = lambda news: None  # the other hubs
         self.silent: set[str] = set()  # the nodes that gave no scores at their last check
-        # By name: the process that passed its first replays.
+        # By clearance: the process that passed its first replays.
         self.cleared = dict(cleared or {})
         self._links = links
         self._fanout = fanout
@@ -233,10 +239,9 @@ class DriftCheck:
         cases, now = calibration.cutoff + calibration.extra, self.processes(before)
         rows = Rows(record, calibration)
         for seat, member in enumerate(record.members):
-            process = now.get(member.name)
-            has_scored = any(is_recorded(each, seat) for each in cases)
-            if process and process == before[member.name] and has_scored:
-                self._pass(member.name, rows.name(seat), process)
+            if member.name in before and any(is_recorded(each, seat) for each in cases):
+                has_stayed = now.get(member.name) == (process := before[member.name])
+                self._pass(member.name, rows.name(seat), process if has_stayed else NOBODY)
 
     def brings_back(self, record: EpochRecord, calibration: Calibration) -> None:
         """Before a `revert`. A process that was cleared since then never gave these rows."""
@@ -293,7 +298,7 @@ class DriftCheck:
         name, row = link.channel.peer.name, subject.row(seat)
         if any(each.row == row for each in self.passed.get(name, ())):
             return row not in rows_of(link.process, self.passed[name])
-        return self.cleared.get(name) != link.process
+        return self.cleared.get(subject.clearance(name)) != link.process
 
     def _against(self, subject: _Subject, seat: int, *, with_row: bool = True) -> list[Catch]:
         catches = self.caught.get(subject.record.members[seat].name, ())
@@ -378,7 +383,7 @@ class DriftCheck:
             verdict = await self._links.meters[name].errands.paying_for(judging)
         took_s = time.monotonic() - started_s
         if verdict == DRIFTED:
-            self.cleared.pop(name, None)
+            self.cleared = {k: e for k, e in self.cleared.items() if k.partition("/")[0] != name}
         was_silent = verdict == SILENT
         (self.silent.add if was_silent else self.silent.discard)(name)
         if verdict in (SILENT, UNCHECKABLE, UNCHECKED):  # says nothing new about drift
@@ -437,7 +442,7 @@ class DriftCheck:
                 if self._links.by_name.get(name) is not link:  # another may have replied
                     return UNCHECKED
             has_more = bool(probes) and self._is_untried(subject, link)
-            must_go_on = has_more and self.cleared.get(name) != process
+            must_go_on = has_more and self.cleared.get(subject.clearance(name)) != process
             is_in_doubt = must_go_on or (has_more and not has_passed and time.monotonic() < until_s)
             for probe, reply in given:
                 is_wrong, is_same = subject.note(seat, probe, reply)
@@ -469,7 +474,7 @@ class DriftCheck:
             if standing.is_caught or is_suspect:
                 self._settle(subject, seat)
             if subject.repeated.get(link, 0) >= _FEWEST_OWED:
-                self.cleared[name] = process
+                self.cleared[subject.clearance(name)] = process
                 self._pass(name, subject.row(seat), process)
             if not is_in_doubt:
                 break

@@ -4,12 +4,13 @@ Its heartbeats say nothing of the model server behind its plug-in, so only quest
 Only readiness and status read it. The node is still asked, and its first valid reply clears it.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 from concordance.hub.nodes.links import Link
 from concordance.hub.nodes.outcome import NodeState, Outcome
+from concordance.wire.api import DEFAULT_SERVICE
 
 IN_A_ROW = 5
 _REMEMBERED_S = 600.0  # at a hub that gets no more questions, and so can't see the node recover
@@ -27,18 +28,19 @@ class _Run:
 
 
 class Failing:
-    """Each link's run of live questions with no scores."""
+    """Each link's run of live questions with no scores, in each service."""
 
     def __init__(self, links: Mapping[str, Link]) -> None:
         self._links = links
-        self._runs: dict[str, _Run] = {}  # by node
+        self._runs = defaultdict[str, dict[str, _Run]](dict)  # by service, and then by node
         # By service, of questions that enough nodes were asked, and had room for.
         self.refusals = Counter[str]()
         self.last_s = 0.0  # when a question last closed
 
-    def is_undecided(self, link: Link) -> bool:
+    def is_undecided(self, link: Link, service: str) -> bool:
         """Whether it failed its last question, but too few to tell."""
-        return (run := self._run_of(link)) is not None and run.questions < IN_A_ROW
+        run = self._run_of(link, service)
+        return run is not None and run.questions < IN_A_ROW
 
     def observe(self, outcome: Outcome, now_s: float) -> None:
         """Takes a closed question."""
@@ -48,9 +50,9 @@ class Failing:
             failed = count(NodeState.PENDING) + count(NodeState.FAILED) + count(NodeState.LOST)
             panel = outcome.panel
             self.refusals[panel.service] += unasked <= panel.may_lack < unasked + failed
-        if not self._runs and None not in outcome.replies:
+        panel, runs = outcome.panel, self._runs[outcome.panel.service]
+        if not runs and None not in outcome.replies:
             return
-        panel, runs = outcome.panel, self._runs
         for name in runs.keys() | panel.silent_in(outcome.replies):
             if name not in panel.seats or not (link := self._links.get(name)):
                 continue
@@ -64,15 +66,17 @@ class Failing:
             elif state is _PENDING and not link.channel.responsive:
                 runs.pop(name, None)  # its heartbeats show both a pause and its end
 
-    def questions(self, link: Link, epoch: int, now_s: float) -> int:
+    def questions(
+        self, link: Link, epoch: int, now_s: float, service: str = DEFAULT_SERVICE
+    ) -> int:
         """How many in a row it has just failed, or 0 if those are too few to tell."""
-        run = self._run_of(link)
+        run = self._run_of(link, service)
         if run is None or run.epoch != epoch or now_s - run.last_s > run.remembered_s:
             return 0
         return run.questions if run.questions >= IN_A_ROW else 0
 
-    def _run_of(self, link: Link) -> _Run | None:
-        run = self._runs.get(link.channel.peer.name)
+    def _run_of(self, link: Link, service: str) -> _Run | None:
+        run = self._runs[service].get(link.channel.peer.name)
         return run if run and run.link is link else None
 
 

@@ -24,7 +24,7 @@ class Replays(msgspec.Struct, frozen=True):
     """The file's content."""
 
     caught: dict[str, tuple[Catch, ...]] = {}  # see catches.py
-    cleared: dict[str, bytes] = {}  # each node's process, once it has passed its first replays
+    cleared: dict[str, bytes] = {}  # by node and service, a process that has passed its replays
     exclusion_marks: dict[str, list[int]] = {}  # see exclusion_marks.py
     passed: dict[str, tuple[Pass, ...]] = {}  # see passes.py
     format_version: Literal[2] = 2

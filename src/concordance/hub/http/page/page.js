@@ -309,7 +309,8 @@ async function take(mine, focused) {
     const { reading: first, unread = [], answers } = reply;
     mine.reading = { findings: first, first, unread, gaveSet: Boolean(answers) };
   }
-  if (mine.findings && mine.typed && reply.leads) {
+  // A set from an earlier epoch must not come back, and that epoch's names may have changed.
+  if (mine.findings && reply.leads && mine.typed && mine.typed.reply.epoch === reply.epoch) {
     turn = { ...mine.typed, isAskingWhy: false, reading: mine.reading, beside: reply };
   }
   showTurn();
