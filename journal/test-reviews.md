@@ -355,7 +355,7 @@ A second reader, who wrote none of them, read every change to an existing test, 
 All four were then mended as the reader asked. The packets' two faults are known issues, with tests. The old test of slow clocks is back beside the new one.
 The old questions of `test_services.py` are a second case, and must be refused and raise the alert. Before it resumes, `test_secret_cases.py` requires a hub's advice to do so.
 
-## The work on speed, from `75a2dd94` to `44e9e3b0`
+## The work on speed, from `75a2dd94` to `c50f463b`
 
 A second reader, who wrote none of them, read every change to an existing test, five earlier ones, the new test files and the national benchmarks. Only the mended tests were run.
 
@@ -372,6 +372,6 @@ A second reader, who wrote none of them, read every change to an existing test, 
 | The other known issues that went, and `hub/test_tables.py` | Stricter | Each is now a passing test that asks for more. |
 | The plant, `wire/far_ends.py`, and the other helpers | As strict | The plant makes the same two edits. Under 64 lines, the pump's hands stay idle. |
 | The five earlier ones | Stricter, or as strict | Three are the mends asked for above. `test_backup_places.py` follows a renamed helper, and `stale_hubs.py` asks a real case. |
-| The national benchmarks | Fair only side by side | Liars hide the same answers but cost less, so 0.7.0's older figures with liars don't compare. The table for one machine ran both releases with one benchmark. `power_cut.py` only kills, so its 10 s is not comparable with the cluster's 20 to 26. |
+| The national benchmarks | Fair only side by side | Liars hide the same answers but cost less, so 0.7.0's older figures with liars don't compare. The results now give both releases in turn. `power_cut.py` only kills, so it loses no table. |
 
 No new test asserts nothing. The test of muting nodes that are down checks the proposal only where the saving is clear or absent.
