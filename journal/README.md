@@ -23,6 +23,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [The shared model's mathematics, and what poisons do to it](shared-model.md)
 - [A second reading of the shared model: a slow clock, and tables aimed at memory](shared-model-second-reading.md)
 - [Smaller sets, and who is missed](smaller-sets.md)
+- [The guide at 5,000 conditions](many-conditions.md)
 - [A second reading of the guide: shown cases that counted as secret](guide-second-reading.md)
 - [The exact method](exact-method.md)
 - [Growing past the table](growth.md)
@@ -54,6 +55,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Muting: keeping sets small while 8 nodes lie](muting.md)
 - [Muting by a forecast from a secret fifth](muting-forecast.md)
 - [What automatic muting earns, under whole votes](what-muting-earns.md)
+- [Trials of a muting that never pays](muting-trials.md)
 
 ## Slow hospitals and load
 
@@ -76,6 +78,7 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 
 ## Scoring and privacy
 
+- [Each fit sets its own constants](own-recipe.md)
 - [The default scorer: search, profiles, or both](scorer.md)
 - [The fitted scorer: a model for each catalogue, within the privacy rules](fitted-scorer.md)
 - [Second designs for the fitted scorer](refitting.md)
@@ -205,6 +208,14 @@ Its figures are from the time of that decision. [results.md](../docs/results.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The national target, checked](national-check.md)
 - [Each node at its own pace](own-pace.md)
+- [Where the time goes with 80 million notes](eighty-million-notes.md)
+- [250 hospitals at the limit](national-limits.md)
+- [Weighing a wait against what it is likely to gain](likely-gain.md)
+- [The bytes of the replies](reply-bytes.md)
+- [A hub's loop with 250 nodes](hub-loop.md)
+- [A calibration's scoring, on the hub's loop](scoring-on-the-loop.md)
+- [Coming back from a power cut](coming-back.md)
+- [Floods beside writes](floods-beside-writes.md)
 
 ## Testing and layout
 
