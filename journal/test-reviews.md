@@ -375,3 +375,15 @@ A second reader, who wrote none of them, read every change to an existing test, 
 | The national benchmarks | Fair only side by side | Liars hide the same answers but cost less, so 0.7.0's older figures with liars don't compare. The results now give both releases in turn. `power_cut.py` only kills, so it loses no table. |
 
 No new test asserts nothing. The test of muting nodes that are down checks the proposal only where the saving is clear or absent.
+
+## The recipes and the stalls: `a9d294d7` and `9edee5f1`
+
+A second reader, who wrote neither, took up three gaps that their author named. Each new passing test was seen to fail with its term or fix taken out.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `search/test_fitting.py`: a condition that nobody has | **Looser, with the product; now a known issue** | 4/1,500 is about half of 0.005. An unheard-of condition gets 0.0030, where a 0.7.0 snapshot gives 0.025. The old limit is in `known_issues/test_unseen_conditions.py`. A look-alike gets 0.011, so its limit is 0.005 again. Whether this causes the rarest answers' lower coverage was not measured. |
+| `search/test_fitting.py`: many unknown conditions | Now tested in both parts | Each gets less as they grow in number, and more where many conditions only just pass the floor. Among 2,000 of them, the right answer keeps 0.30 of the weight, where 0.7.0 left it 0.05. |
+| `hub/muting/test_sparse_hospitals.py` | The discount's part is now tested | With four loud nodes, two stalls leave sets of 13. Without the fix they hold all 200. |
+
+The stalls' fix is a trade, and no bound. With `faint=40` in that file, hubs still choose calm sets of 1.1, which two stalls fill, over the longer ramp.

@@ -13,4 +13,4 @@ Where stalls fill the sets under every ramp, the calm size still decides. So it 
 
 **Cost.** In such a consortium, calm sets are four times as large. CLINC150's went from 40 to 93, as its stalled ones went from all 150 to 98. Each option of the discount takes one more estimate.
 
-**Test.** `tests/hub/muting/test_sparse_hospitals.py`, for the ramp. The discount's part was seen only on those scores. My first three made-up consortia did not show the bug, since a cap gave them the best of both sizes. So the test offers only two steps.
+**Test.** `tests/hub/muting/test_sparse_hospitals.py`, for the ramp and for the discount. My first three made-up consortia did not show the bug, since a cap gave them the best of both sizes. So the test offers only two steps.

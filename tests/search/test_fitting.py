@@ -51,6 +51,14 @@ def chances(ranker, question):
     return np.array(weights)[np.argsort(places)] / sum(weights)
 
 
+def odds_of_an_unknown(scorer, known, count):
+    """Against gout, given its sign, where `count` conditions are unknown."""
+    conditions = [*known, *(Condition(f"zz{each}") for each in range(count))]
+    places, weights = scorer.for_catalogue(conditions).best("podagra", len(conditions))
+    given = dict(zip(places, weights, strict=True))
+    return given[len(known)] / given[1]
+
+
 def opened(snapshot):
     return open_scorer("test", {"snapshot": str(snapshot)})
 
@@ -76,13 +84,13 @@ def test_weights_are_the_chances_of_new_cases(tmp_path, coded):
     assert np.log(given[np.arange(len(answers)), answers]).mean() > -1.25
 
 
-# It counts as 4 of the 1,500 patients, and 0.7.0 gave it far more.
+# It counts as 4 of the 1,500 patients. That it gets under 0.005 is a known issue.
 @pytest.mark.parametrize(("made", "least"), [(as_before_0_8, 0.005), (Path, 4 / 1500)])
 def test_a_condition_that_nobody_has_is_not_excluded(tmp_path, made, least):
     conditions = [*CATALOGUE, Condition("tophaceous gout"), Condition("kuru")]
     ranker = opened(made(snapshot_of(tmp_path, hospital()))).for_catalogue(conditions)
     *known, relative, unheard_of = chances(ranker, "podagra")
-    assert known[1] > 10 * max(relative, unheard_of) and min(relative, unheard_of) > least
+    assert known[1] > 10 * max(relative, unheard_of) and relative > 0.005 and unheard_of > least
     # Having no look-alike earns more benefit of the doubt, but the sign favours the relative.
     *_, relative_if_not, unheard_of_if_not = chances(ranker, "pallor")
     assert relative / unheard_of > 2 * relative_if_not / unheard_of_if_not
@@ -104,6 +112,29 @@ def test_a_great_many_unknown_conditions_do_not_swamp_a_new_snapshots_reply(tmp_
     ranker = scorer_of(tmp_path, hospital()).for_catalogue([*CATALOGUE, *unknown])
     places, weights = ranker.best("podagra", len(CATALOGUE) + len(unknown))
     assert places[0] == 1 and weights[0] > sum(weights) / 4
+
+
+def test_the_more_conditions_are_unknown_the_less_a_new_snapshot_gives_each(tmp_path):
+    scorer = scorer_of(tmp_path, hospital())
+    few, more, many = (odds_of_an_unknown(scorer, CATALOGUE, count) for count in (4, 40, 400))
+    assert few > 1.3 * more and more > 1.3 * many > 0
+
+
+def test_unknown_conditions_get_more_where_many_only_just_pass_the_floor(tmp_path, monkeypatch):
+    rare, dice = [Condition(f"yy{each}", f"Q{each}0") for each in range(10, 50)], random.Random(1)
+    notes = [
+        Document(f"{each.id}-{number}", told(7, dice), diagnoses=(each.id,))
+        for each in rare
+        for number in range(10)
+    ]
+
+    def odds():
+        scorer = scorer_of(tmp_path, [*hospital(coded=True), *notes])
+        return odds_of_an_unknown(scorer, [*CATALOGUE, *rare], 40)
+
+    with_them = odds()
+    monkeypatch.setattr(fitting, "_FEW", 0)
+    assert with_them > 1.3 * odds() > 0
 
 
 def test_little_words_and_the_order_of_a_pair_do_not_count():
