@@ -33,6 +33,9 @@ since each must then repeat 255 cases for each service. The cut is a kill, so th
 The target of 5 s is missed when every plug-in restarts. In the last run about a tenth of the later questions were still refused as `too_many_missing` when it ended. I did not find why.
 I suspect a hub with barely a quorum, whose last 50 nodes get only the replays' twentieth. I did not measure the changes one by one.
 
+**One step was partly undone.** Handshakes had stopped giving up a turn of the loop, which let one address's burst go before every other address, and an existing test failed.
+A handshake now gives one up if the last came from the same address. The figures above predate that, and on one machine every node has the same address.
+
 **What stands in the way.** Importing takes a hub 1 s, and linking 250 nodes 3.5 s more, since each handshake waits for a turn of a busy loop. Of the next 6 s, replays and their messages take about 3, and refills 0.7.
 Each hub still judges all 127,500 replies. Refills still make some lines after a kill, which should need none. In one of two profiles, the duty that suspends members still decoded its own copy of the epoch.
 

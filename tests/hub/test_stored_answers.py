@@ -53,7 +53,7 @@ def saved_epochs(tmp_path, pruned=()):
     tables = SimpleNamespace(
         recall=lambda epoch: asyncio.sleep(0, PreparedEpoch(*epoch, EpochRule(*epoch)))
     )
-    return SimpleNamespace(load=load, tables=tables, changes=Changes(), active=stored[4])
+    return SimpleNamespace(load=load, tables=tables, changes=Changes(), active=stored[4], served={})
 
 
 def test_format_2_explains_the_answers_that_were_served(tmp_path):

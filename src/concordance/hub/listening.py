@@ -118,7 +118,7 @@ class LinkListener:
         self._admit, self._route, self._pump = admit, route, pump
         self._buckets: dict[str, Bucket] = {}
         self._lines: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by address
-        self._turn = asyncio.Lock()
+        self._turn, self._last_host = asyncio.Lock(), ""
         # By address, oldest first, each with the time until which it is spared.
         self._unfinished: dict[str, dict[asyncio.Task[Any], float]] = {}
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -143,8 +143,10 @@ class LinkListener:
             return False
         with suppress(TimeoutError):
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S), self._lines[host], self._turn:
-                if wait_s := self._begun.wait_s(now()):  # each turn of a starting hub is long
+                # A starting hub's turns are long, so it spends one only to let other addresses in.
+                if (wait_s := self._begun.wait_s(now())) or host == self._last_host:
                     await asyncio.sleep(wait_s)
+                self._last_host = host
                 self._begun.spend(now())
                 return True
         return False

@@ -30,6 +30,7 @@ from concordance.hub.consensus.archive import RESTORE_JUMP
 from concordance.hub.consensus.replication import Replication
 from concordance.hub.ledger.pins import HIGHEST_REAL_VERSION, IN_DOUBT, OrderPins
 from concordance.hub.ledger.standing import INCARNATION, StandingOrders, incarnation_of
+from concordance.hub.waiting import Changes
 from concordance.wire.messages import Order
 
 log = logging.getLogger(__name__)
@@ -70,6 +71,8 @@ class Incarnations:
         self._replication = replication
         self._configured = configured_members
         self._is_waived = False
+        self._changes = Changes()
+        self._changes.follow(orders.changes, pins.echoed)
 
     @property
     def is_restored(self) -> bool:
@@ -135,7 +138,7 @@ class Incarnations:
             self.problem = next(problems, _NOT_KEPT if is_lost else None)
             if self._is_waived or not self.problem:
                 return True
-            await self._orders.changes.next(_LOOK_S)
+            await self._changes.next(_LOOK_S)
         return False
 
     async def _memberships(self) -> list[Membership]:
